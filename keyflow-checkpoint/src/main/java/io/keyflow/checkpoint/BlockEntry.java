@@ -34,6 +34,18 @@ public record BlockEntry(
     }
   }
 
+  BlockEntry withOffset(long newOffset) {
+    return new BlockEntry(
+        kind,
+        name,
+        keyGroup,
+        barrierCheckpointId,
+        newOffset,
+        storedSizeBytes,
+        rawSizeBytes,
+        checksum);
+  }
+
   long getEndOffset() {
     return offset + storedSizeBytes;
   }

@@ -13,9 +13,11 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.zip.CRC32C;
 
 /**
@@ -39,6 +41,10 @@ public final class CheckpointObjectWriter implements Closeable {
   private final Map<String, StageKeyGroups> stages = new LinkedHashMap<>();
   private final Map<String, Long> recordCountsBySink = new LinkedHashMap<>();
   private final Map<String, Long> lastBarriersBySink = new HashMap<>();
+
+  /** The name of a part and a sink. */
+  private final Set<List<String>> countedOutputs = new HashSet<>();
+
   private final ByteWriter rawChunk = new ByteWriter();
   private final ByteWriter pendingBytes = new ByteWriter();
   private final ChunkCompressor compressor;
@@ -47,9 +53,14 @@ public final class CheckpointObjectWriter implements Closeable {
 
   public CheckpointObjectWriter(CheckpointStore store, String objectName, long checkpointId)
       throws IOException {
+    this(store.createObject(objectName), objectName, checkpointId);
+  }
+
+  /** Takes ownership of {@code upload}. */
+  public CheckpointObjectWriter(ObjectUpload upload, String objectName, long checkpointId) {
     this.objectName = objectName;
     this.checkpointId = checkpointId;
-    this.upload = store.createObject(objectName);
+    this.upload = upload;
     this.compressor = new ChunkCompressor();
   }
 
@@ -57,15 +68,7 @@ public final class CheckpointObjectWriter implements Closeable {
   public void writeStateBlock(
       String stage, int keyGroup, boolean selfContained, BlockContent content, int rawSizeBytes)
       throws IOException {
-    StageKeyGroups keyGroups =
-        stages.computeIfAbsent(stage, _ -> new StageKeyGroups(new BitSet(), new BitSet()));
-    if (keyGroups.written.get(keyGroup)) {
-      throw new IllegalArgumentException(
-          "Object %s already has a block of stage '%s', key group %d"
-              .formatted(objectName, stage, keyGroup));
-    }
-    keyGroups.written.set(keyGroup);
-    keyGroups.selfContained.set(keyGroup, selfContained);
+    addStateBlock(stage, keyGroup, selfContained);
     writeBlock(
         selfContained ? Kind.BASE : Kind.DELTA,
         stage,
@@ -89,15 +92,39 @@ public final class CheckpointObjectWriter implements Closeable {
       BlockContent content,
       int rawSizeBytes)
       throws IOException {
-    long previousBarrier = lastBarriersBySink.getOrDefault(sink, 0L);
-    if (barrierCheckpointId < previousBarrier || barrierCheckpointId > checkpointId) {
-      throw new IllegalArgumentException(
-          "barrierCheckpointId of a block of sink '%s' in object %s is %d, expected %d to %d"
-              .formatted(sink, objectName, barrierCheckpointId, previousBarrier, checkpointId));
-    }
-    lastBarriersBySink.put(sink, barrierCheckpointId);
-    recordCountsBySink.merge(sink, (long) recordCount, Long::sum);
+    addOutputBlock(sink, barrierCheckpointId, recordCount);
     writeBlock(Kind.OUTPUT, sink, 0, barrierCheckpointId, content, rawSizeBytes);
+  }
+
+  /**
+   * Appends a block of {@code part} without decompressing it, under the conditions of the two
+   * methods above. The first block of a sink adds all records that the part has for it.
+   */
+  public void copyBlock(ObjectPart part, BlockEntry entry) throws IOException {
+    if (entry.kind() == Kind.OUTPUT) {
+      boolean isFirstBlock = countedOutputs.add(List.of(part.object().getName(), entry.name()));
+      addOutputBlock(
+          entry.name(),
+          entry.barrierCheckpointId(),
+          part.object().getOutputsList().stream()
+              .filter(output -> isFirstBlock && output.getSink().equals(entry.name()))
+              .mapToLong(SinkOutput::getRecordCount)
+              .sum());
+    } else {
+      addStateBlock(entry.name(), entry.keyGroup(), entry.kind() == Kind.BASE);
+    }
+    byte[] stored = part.getStoredBytes(entry).toByteArray();
+    CorruptCheckpointException.checkField(
+        part.object().getName(),
+        "the checksum of a block",
+        Checksums.computeCrc32c(stored, stored.length),
+        entry.checksum());
+    pendingBytes.writeBytes(stored);
+    entries.add(entry.withOffset(sizeBytes));
+    sizeBytes += stored.length;
+    if (pendingBytes.getPosition() >= BlockCodec.CHUNK_SIZE_BYTES) {
+      flushPendingBytes();
+    }
   }
 
   /** Makes the object durable and returns its manifest entry. */
@@ -130,6 +157,29 @@ public final class CheckpointObjectWriter implements Closeable {
   public void close() throws IOException {
     compressor.close();
     upload.close();
+  }
+
+  private void addStateBlock(String stage, int keyGroup, boolean selfContained) {
+    StageKeyGroups keyGroups =
+        stages.computeIfAbsent(stage, _ -> new StageKeyGroups(new BitSet(), new BitSet()));
+    if (keyGroups.written.get(keyGroup)) {
+      throw new IllegalArgumentException(
+          "Object %s already has a block of stage '%s', key group %d"
+              .formatted(objectName, stage, keyGroup));
+    }
+    keyGroups.written.set(keyGroup);
+    keyGroups.selfContained.set(keyGroup, selfContained);
+  }
+
+  private void addOutputBlock(String sink, long barrierCheckpointId, long recordCount) {
+    long previousBarrier = lastBarriersBySink.getOrDefault(sink, 0L);
+    if (barrierCheckpointId < previousBarrier || barrierCheckpointId > checkpointId) {
+      throw new IllegalArgumentException(
+          "barrierCheckpointId of a block of sink '%s' in object %s is %d, expected %d to %d"
+              .formatted(sink, objectName, barrierCheckpointId, previousBarrier, checkpointId));
+    }
+    lastBarriersBySink.put(sink, barrierCheckpointId);
+    recordCountsBySink.merge(sink, recordCount, Long::sum);
   }
 
   private void writeBlock(

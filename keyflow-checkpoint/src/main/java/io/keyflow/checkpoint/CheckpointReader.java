@@ -15,7 +15,9 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -27,10 +29,19 @@ public final class CheckpointReader {
    */
   public record ChainLink(CheckpointObject object, BitSet keyGroups) {}
 
+  /** Covers the objects of an entry of the checkpoint log. */
+  private static final int MAX_PREFETCHED_OBJECT_COUNT = 16;
+
+  private static final int MAX_PREFETCHED_BYTES_PER_OBJECT = 512 << 10;
+
   private final CheckpointStore store;
   private final Manifest manifest;
   private final BitSet omittedKeyGroups = new BitSet();
   private final Map<String, CheckpointObjectReader> objectReaders = new ConcurrentHashMap<>();
+
+  /** By the names of the object and of the sink. */
+  private final Map<List<String>, CheckpointObjectReader> prefetchedReaders =
+      new ConcurrentHashMap<>();
 
   public CheckpointReader(CheckpointStore store, Manifest manifest) {
     this.store = store;
@@ -53,7 +64,7 @@ public final class CheckpointReader {
   public static CheckpointReader openKeyGroups(
       CheckpointStore store, String manifestName, long checkpointId, @Nullable BitSet keyGroups)
       throws IOException {
-    Manifest manifest = new ManifestFile(store, manifestName).readManifest(keyGroups);
+    Manifest manifest = new ManifestFile(store, manifestName).readResolvedManifest(keyGroups);
     checkField(manifestName, "checkpoint_id", manifest.getCheckpointId(), checkpointId);
     var reader = new CheckpointReader(store, manifest);
     if (keyGroups != null) {
@@ -118,6 +129,39 @@ public final class CheckpointReader {
   }
 
   /**
+   * Reads a bounded part of the output of {@code sink} in concurrent requests, so that {@link
+   * #readOutput} does not wait for each in turn. That call repeats any read that fails here.
+   */
+  public CompletableFuture<?> prefetchOutput(String sink, Executor executor) {
+    return CompletableFuture.allOf(
+        manifest.getObjectsList().stream()
+            .filter(
+                object ->
+                    object.getOutputsList().stream()
+                        .anyMatch(output -> output.getSink().equals(sink)))
+            .limit(MAX_PREFETCHED_OBJECT_COUNT)
+            .map(object -> CompletableFuture.runAsync(() -> prefetchOutput(sink, object), executor))
+            .toArray(CompletableFuture<?>[]::new));
+  }
+
+  private void prefetchOutput(String sink, CheckpointObject object) {
+    CheckpointObjectReader reader = getObjectReader(object);
+    List<String> key = List.of(object.getName(), sink);
+    try {
+      if (object.getSizeBytes() <= MAX_PREFETCHED_BYTES_PER_OBJECT) {
+        prefetchedReaders.put(key, reader.prefetchObject());
+        return;
+      }
+      List<BlockEntry> blocks = reader.findOutputBlocks(sink);
+      if (CheckpointObjectReader.countTransferredBytes(blocks) <= MAX_PREFETCHED_BYTES_PER_OBJECT) {
+        prefetchedReaders.put(key, reader.prefetchBlocks(blocks));
+      }
+    } catch (IOException _) {
+      // readOutput reports the failure if it persists.
+    }
+  }
+
+  /**
    * Streams the records of {@code sink} in a repeatable order, which keeps the order of each key
    * group and split. One object holds all their records between two changes of ownership, so the
    * objects are read in turn, once for each such interval.
@@ -128,7 +172,10 @@ public final class CheckpointReader {
     for (CheckpointObject object : manifest.getObjectsList()) {
       for (SinkOutput output : object.getOutputsList()) {
         if (output.getSink().equals(sink)) {
-          outputs.add(new ObjectOutput(getObjectReader(object), object.getName(), output));
+          CheckpointObjectReader reader =
+              prefetchedReaders.getOrDefault(
+                  List.of(object.getName(), sink), getObjectReader(object));
+          outputs.add(new ObjectOutput(reader, object.getName(), output));
         }
       }
     }

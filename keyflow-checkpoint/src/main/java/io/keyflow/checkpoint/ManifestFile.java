@@ -13,6 +13,7 @@ import io.keyflow.protocol.manifest.CheckpointObject;
 import io.keyflow.protocol.manifest.Manifest;
 import io.keyflow.protocol.manifest.ManifestDirectory;
 import io.keyflow.protocol.manifest.ManifestSection;
+import io.keyflow.protocol.manifest.ParentManifest;
 import io.keyflow.protocol.manifest.StageBlocks;
 import java.io.IOException;
 import java.io.InputStream;
@@ -62,6 +63,9 @@ record ManifestFile(CheckpointStore store, String name) {
     if (manifest.hasJob()) {
       directory.getSummaryBuilder().setJob(manifest.getJob());
     }
+    if (manifest.hasParent()) {
+      directory.getSummaryBuilder().setParent(manifest.getParent());
+    }
     var sections = new ByteWriter();
     for (ManifestSection section : splitManifest(manifest)) {
       byte[] bytes = section.toByteArray();
@@ -80,6 +84,22 @@ record ManifestFile(CheckpointStore store, String name) {
     byte[] content = Arrays.copyOf(headBytes, headBytes.length + sections.getPosition());
     System.arraycopy(sections.getArray(), 0, content, headBytes.length, sections.getPosition());
     store.writeObject(name, content);
+  }
+
+  /** Like {@link #readManifest}, and merges an entry of the checkpoint log with its parent. */
+  Manifest readResolvedManifest(@Nullable BitSet keyGroups) throws IOException {
+    Manifest manifest = readManifest(keyGroups);
+    if (!manifest.hasParent()) {
+      return manifest;
+    }
+    ParentManifest reference = manifest.getParent();
+    Manifest parent = new ManifestFile(store, reference.getName()).readManifest(keyGroups);
+    checkField(
+        reference.getName(),
+        "checkpoint_id",
+        parent.getCheckpointId(),
+        reference.getCheckpointId());
+    return BlockChains.resolveEntry(parent, manifest);
   }
 
   /**
@@ -118,7 +138,8 @@ record ManifestFile(CheckpointStore store, String name) {
     List<ManifestSection> sections = new ArrayList<>();
     sections.add(
         ManifestSection.newBuilder()
-            .setContent(manifest.toBuilder().clearObjects().clearJob().clearFormatVersion())
+            .setContent(
+                manifest.toBuilder().clearObjects().clearJob().clearParent().clearFormatVersion())
             .build());
     for (int start = 0; start < indexes.size(); start += SECTION_OBJECT_COUNT) {
       List<Integer> sectionIndexes =

@@ -43,7 +43,13 @@ public final class ManifestStore {
     return name;
   }
 
+  /** Returns a manifest that lists all objects of its checkpoint, and has no parent. */
   public Manifest readManifest(String name) throws IOException {
+    return new ManifestFile(store, name).readResolvedManifest(null);
+  }
+
+  /** Returns a manifest as it is stored. It lists all output, but not the objects of a parent. */
+  public Manifest readStoredManifest(String name) throws IOException {
     return new ManifestFile(store, name).readManifest(null);
   }
 }

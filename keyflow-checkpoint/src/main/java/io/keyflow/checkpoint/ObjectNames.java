@@ -20,7 +20,8 @@ public final class ObjectNames {
   public static final String PROBE_PREFIX = "probes/";
 
   private static final Pattern FILE_NAME =
-      Pattern.compile("([0-9]{12,18})-([0-9]{1,18})(?:\\.manifest|-[0-9a-f]{16}\\.data)");
+      Pattern.compile(
+          "([0-9]{12,18})-([0-9]{1,18})(?:\\.(?:manifest|snapshot)|-[0-9a-f]{16}\\.(?:data|log))");
 
   private ObjectNames() {}
 
@@ -41,6 +42,18 @@ public final class ObjectNames {
   public static String getManifestName(String clusterId, long checkpointId, long attempt) {
     return getClusterPrefix(clusterId)
         + String.format(Locale.ROOT, "%012d-%d.manifest", checkpointId, attempt);
+  }
+
+  /** Returns the name of the manifest of a snapshot that compacts the checkpoint log. */
+  public static String getSnapshotName(String clusterId, long checkpointId, long attempt) {
+    return getCheckpointPrefix(clusterId, checkpointId) + attempt + ".snapshot";
+  }
+
+  /** Returns the name of a writer's object in an entry of the checkpoint log. */
+  public static String getLogObjectName(
+      String clusterId, long checkpointId, long attempt, long incarnation) {
+    return getCheckpointPrefix(clusterId, checkpointId)
+        + String.format(Locale.ROOT, "%d-%016x.log", attempt, incarnation);
   }
 
   public static String getObjectName(

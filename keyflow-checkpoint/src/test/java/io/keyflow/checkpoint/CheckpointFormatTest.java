@@ -31,10 +31,33 @@ class CheckpointFormatTest {
     assertThat(SampleCheckpoint.readContent(store)).isEqualTo(SampleCheckpoint.EXPECTED_CONTENT);
   }
 
+  @Test
+  void readsAnEntryOfTheLogWithTheObjectsOfItsParent() throws IOException {
+    SampleCheckpoint.writeLogEntry(store);
+
+    assertThat(SampleCheckpoint.readContent(store)).isEqualTo(SampleCheckpoint.EXPECTED_CONTENT);
+    var manifests = new ManifestStore(store);
+    assertThat(manifests.readStoredManifest(SampleCheckpoint.MANIFEST_NAME).getObjectsList())
+        .hasSize(1);
+    assertThat(manifests.readManifest(SampleCheckpoint.MANIFEST_NAME).hasParent()).isFalse();
+  }
+
   @ParameterizedTest
-  @ValueSource(strings = {"/format-1/", "/format-2/", "/format-3/", "/manifest-3/", "/manifest-4/"})
+  @ValueSource(
+      strings = {
+        "/format-1/",
+        "/format-2/",
+        "/format-3/",
+        "/manifest-3/",
+        "/manifest-4/",
+        "/manifest-5/"
+      })
   void readsTheStoredSampleOfEachFormatVersion(String directory) throws IOException {
-    for (String name : SampleCheckpoint.NAMES) {
+    List<String> names = new ArrayList<>(SampleCheckpoint.NAMES);
+    if (directory.equals("/manifest-5/")) {
+      names.add(SampleCheckpoint.PARENT_NAME);
+    }
+    for (String name : names) {
       try (InputStream input = requireNonNull(getClass().getResourceAsStream(directory + name))) {
         store.writeObject(name, input.readAllBytes());
       }
@@ -94,7 +117,7 @@ class CheckpointFormatTest {
     store.writeObject(SampleCheckpoint.MANIFEST_NAME, manifest);
 
     assertThatThrownBy(() -> SampleCheckpoint.readContent(store))
-        .hasMessageContaining("the format version is 9, expected 1 to 4");
+        .hasMessageContaining("the format version is 9, expected 1 to 5");
   }
 
   @Test
@@ -103,8 +126,8 @@ class CheckpointFormatTest {
 
     manifests.writeManifest("copy", Manifest.newBuilder().setFormatVersion(1).build());
 
-    assertThat(store.readObject("copy")[Integer.BYTES]).isEqualTo((byte) 4);
-    assertThat(manifests.readManifest("copy").getFormatVersion()).isEqualTo(4);
+    assertThat(store.readObject("copy")[Integer.BYTES]).isEqualTo((byte) 5);
+    assertThat(manifests.readManifest("copy").getFormatVersion()).isEqualTo(5);
   }
 
   @Test

@@ -7,6 +7,7 @@ import io.keyflow.api.connector.CheckpointStore;
 import io.keyflow.protocol.ProtocolVersions;
 import io.keyflow.protocol.manifest.InputPosition;
 import io.keyflow.protocol.manifest.Manifest;
+import io.keyflow.protocol.manifest.ParentManifest;
 import io.keyflow.protocol.manifest.SplitId;
 import io.keyflow.protocol.manifest.SplitPosition;
 import java.io.IOException;
@@ -19,6 +20,7 @@ final class SampleCheckpoint {
   static final String BASE_OBJECT_NAME = ObjectNames.getObjectName("sample", 1, 1, 0xAB);
   static final String DELTA_OBJECT_NAME = ObjectNames.getObjectName("sample", 2, 1, 0xAB);
   static final String MANIFEST_NAME = ObjectNames.getManifestName("sample", 2, 1);
+  static final String PARENT_NAME = ObjectNames.getSnapshotName("sample", 1, 1);
   static final List<String> NAMES = List.of(BASE_OBJECT_NAME, DELTA_OBJECT_NAME, MANIFEST_NAME);
 
   /** The result of {@link #readContent}. */
@@ -62,6 +64,21 @@ final class SampleCheckpoint {
       manifest.addObjects(writer.commitObject());
     }
     new ManifestStore(store).writeManifest(MANIFEST_NAME, manifest.build());
+  }
+
+  /** Writes the same checkpoint as an entry of the checkpoint log, whose parent has the bases. */
+  static void writeLogEntry(CheckpointStore store) throws IOException {
+    writeCheckpoint(store);
+    var manifests = new ManifestStore(store);
+    Manifest whole = manifests.readManifest(MANIFEST_NAME);
+    manifests.writeManifest(
+        PARENT_NAME, whole.toBuilder().setCheckpointId(1).removeObjects(1).build());
+    manifests.writeManifest(
+        MANIFEST_NAME,
+        whole.toBuilder()
+            .removeObjects(0)
+            .setParent(ParentManifest.newBuilder().setName(PARENT_NAME).setCheckpointId(1))
+            .build());
   }
 
   /** Returns one line for each block, output record and split. */

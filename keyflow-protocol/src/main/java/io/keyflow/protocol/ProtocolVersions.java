@@ -9,7 +9,7 @@ public final class ProtocolVersions {
   public static final int WIRE_PROTOCOL = 4;
 
   /** {@code Manifest.format_version}; covers the objects that a manifest lists. */
-  public static final int MANIFEST_FORMAT = 4;
+  public static final int MANIFEST_FORMAT = 5;
 
   /** {@code ClusterMetadata.format_version}, and the version of a log entry. */
   public static final int METADATA_FORMAT = 5;

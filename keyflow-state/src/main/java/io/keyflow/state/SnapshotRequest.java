@@ -1,4 +1,5 @@
 package io.keyflow.state;
+
 import java.util.BitSet;
 
 /**
@@ -27,7 +28,8 @@ public record SnapshotRequest(
       SnapshotMode mode,
       boolean needsChanges,
       BitSet seedKeyGroups) {
-    this(checkpointId, baseCheckpointId, false, baseCheckpointId, mode, needsChanges, seedKeyGroups);
+    this(
+        checkpointId, baseCheckpointId, false, baseCheckpointId, mode, needsChanges, seedKeyGroups);
   }
 
   /** Returns a request that has nothing for backups or the checkpoint log. */

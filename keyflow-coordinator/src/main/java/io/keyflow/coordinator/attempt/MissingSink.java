@@ -18,7 +18,7 @@ public record MissingSink(String name, CompletedCheckpoint checkpoint) {
       JobDeployment deployment, List<CompletedCheckpoint> checkpoints) throws IOException {
     for (CompletedCheckpoint checkpoint : checkpoints) {
       Manifest manifest =
-          new ManifestStore(deployment.store()).readManifest(checkpoint.getManifestName());
+          new ManifestStore(deployment.store()).readStoredManifest(checkpoint.getManifestName());
       for (CheckpointObject object : manifest.getObjectsList()) {
         for (SinkOutput output : object.getOutputsList()) {
           String name = output.getSink();

@@ -26,6 +26,7 @@ final class Barrier {
   private final Map<WorkerSession, WorkerAssignment> shares;
   private final Acknowledgements<ReplicationAcknowledgement> snapshots;
   private final @Nullable Upload upload;
+  private final boolean hasSnapshot;
   private BarrierPhase phase = BarrierPhase.ALIGNING;
   private String abortCause = "";
   private @Nullable ReplicatedCheckpoint replicatedCheckpoint;
@@ -36,7 +37,9 @@ final class Barrier {
       long checkpointId,
       long triggerMillis,
       Map<WorkerSession, WorkerAssignment> shares,
-      @Nullable Upload upload) {
+      @Nullable Upload upload,
+      boolean hasSnapshot) {
+    this.hasSnapshot = hasSnapshot;
     this.header =
         ReplicatedCheckpoint.newBuilder()
             .setCheckpointId(checkpointId)
@@ -73,6 +76,11 @@ final class Barrier {
   /** Returns the second stage, or null if the checkpoint is only replicated. */
   @Nullable Upload getUpload() {
     return upload;
+  }
+
+  /** Returns whether the workers take a snapshot for the store, alone or beside an entry. */
+  boolean hasSnapshot() {
+    return hasSnapshot;
   }
 
   BarrierPhase getPhase() {

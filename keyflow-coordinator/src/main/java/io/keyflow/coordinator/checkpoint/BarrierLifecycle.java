@@ -58,6 +58,9 @@ final class BarrierLifecycle implements LeaderComponent {
   private final UploadReporter uploads;
   private final ManifestWriter manifestWriter;
   private final CommandWriter writer;
+  private final UploadTimeout uploadTimeout;
+  private final LogWriters logWriters;
+  private final LogCompactor compactor;
 
   /** The barriers that are not in a final phase, in ascending order of their IDs. */
   private final List<Barrier> barriers = new ArrayList<>();
@@ -80,13 +83,26 @@ final class BarrierLifecycle implements LeaderComponent {
     this.membership = membership;
     this.schedule = schedule;
     this.history = history;
-    this.uploads = new UploadReporter(context, schedule, history, this::findUpload);
+    this.uploadTimeout = new UploadTimeout(context);
+    this.uploads = new UploadReporter(context, schedule, history, uploadTimeout, this::findUpload);
     this.manifestWriter = new ManifestWriter(context);
     this.writer = new CommandWriter(context);
+    this.logWriters = new LogWriters(context);
+    this.compactor =
+        new LogCompactor(
+            context, membership, schedule, history, manifestWriter, this::announceAbort);
   }
 
   UploadReporter getUploadReporter() {
     return uploads;
+  }
+
+  LogWriters getLogWriters() {
+    return logWriters;
+  }
+
+  LogCompactor getCompactor() {
+    return compactor;
   }
 
   /** Returns the latest barrier if it is in its first stage. */
@@ -148,7 +164,9 @@ final class BarrierLifecycle implements LeaderComponent {
           if (verifySplits(barrier, worker, message.getInput())) {
             upload.addAcknowledgement(worker, message);
             upload.recordProgress(worker, context.getNowNanos());
-            history.recordAcknowledged(barrier, worker);
+            if (upload.isWriter(worker)) {
+              history.recordAcknowledged(barrier, worker);
+            }
           }
         });
   }
@@ -198,6 +216,7 @@ final class BarrierLifecycle implements LeaderComponent {
         proposeEntry(barrier);
       }
     }
+    compactor.continueSnapshot();
     sendAborts();
   }
 
@@ -271,6 +290,17 @@ final class BarrierLifecycle implements LeaderComponent {
    */
   private void continueUpload(Barrier barrier, Upload upload) {
     findUploadFailure(upload).ifPresent(cause -> failBarrier(barrier, cause));
+    if (barrier.getPhase() == BarrierPhase.UPLOADING && logWriters.replaceFailedWorkers(upload)) {
+      upload.recordReplacement();
+      failBarrier(
+          barrier,
+          upload
+              .findDeclineCause()
+              .orElseGet(
+                  () ->
+                      upload.getObjects().describeMissingWorkers()
+                          + ", were late with their parts"));
+    }
     if (barrier.getPhase() != BarrierPhase.UPLOADING || !upload.getObjects().haveAllAnswered()) {
       return;
     }
@@ -278,20 +308,16 @@ final class BarrierLifecycle implements LeaderComponent {
     if (declineCause.isPresent()) {
       failBarrier(barrier, declineCause.get());
     } else if (context.isStoreOwner()) {
+      logWriters.recordWritten(upload);
       writeManifest(barrier, upload);
     }
   }
 
   private Optional<String> findUploadFailure(Upload upload) {
     Acknowledgements<CheckpointAcknowledgement> objects = upload.getObjects();
-    Duration timeout = schedule.getUploadTimeout();
-    if (context.getLoop().hasElapsed(upload.getProgressNanos(), timeout)) {
-      if (upload.hasUnfinishedObject() || objects.haveAllAnswered()) {
-        schedule.extendUploadTimeout();
-      }
-      return Optional.of(
-          "it made no progress within checkpoint.timeout (%d ms), with %d acknowledgements missing"
-              .formatted(timeout.toMillis(), objects.getMissingWorkers().size()));
+    Optional<String> timeout = uploadTimeout.checkTimeout(upload);
+    if (timeout.isPresent()) {
+      return timeout;
     }
     if (upload.isAdopted()
         && !objects.haveAllAnswered()
@@ -313,6 +339,7 @@ final class BarrierLifecycle implements LeaderComponent {
             command
                 .getCheckpointBuilder()
                 .setHasNearlyFullMember(MemoryPressure.hasNearlyFullMember(membership.getMembers()))
+                .setLogged(upload.isLogged())
                 .setWorkerCount(upload.getObjects().listReceived().size());
             completion = command.build();
             barrier.changePhase(BarrierPhase.COMMITTING);

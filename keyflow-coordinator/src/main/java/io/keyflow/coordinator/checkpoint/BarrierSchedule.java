@@ -15,9 +15,9 @@ import java.util.List;
 import java.util.concurrent.TimeUnit;
 
 /**
- * Decides when the next barrier starts, whether it is uploaded, and how long each stage may take.
- * An alignment blocks inputs, so barriers that are only replicated are in flight for at most half
- * of the time (M6). Confined to the control thread.
+ * Decides when the next barrier starts, what it saves, and how long its alignment may take. An
+ * alignment blocks inputs, so barriers without a snapshot are in flight for at most half of the
+ * time (M6). Confined to the control thread.
  */
 final class BarrierSchedule {
   private static final Duration INITIAL_RETRY_DELAY = Duration.ofMillis(250);
@@ -31,7 +31,14 @@ final class BarrierSchedule {
   /** A snapshot occupies memory until it is uploaded, and a requested checkpoint waits for it. */
   private static final Duration MAX_UPLOAD_SPREAD = Duration.ofSeconds(4);
 
-  private static final int MAX_UPLOAD_TIMEOUT_FACTOR = 16;
+  /** Bounds the objects that a restore reads, and the size of an entry's manifest. */
+  private static final int MAX_LOG_LENGTH = 100;
+
+  /**
+   * A sink's outage retains every entry with output. Beyond this many, only snapshots are saved.
+   */
+  private static final int MAX_UNPUBLISHED_ENTRY_COUNT = 600;
+
   private static final Duration MIN_ALIGNMENT_TIMEOUT = Duration.ofSeconds(1);
 
   /** The timeout follows the latest duration, so that barriers also complete under a backlog. */
@@ -69,11 +76,14 @@ final class BarrierSchedule {
   private boolean isFirstHandoffBarrierPending;
   private long nextBarrierNanos;
   private long alignmentTimeoutNanos = MIN_ALIGNMENT_TIMEOUT.toNanos();
+  private long alignmentPauseEndNanos;
   private long lastUploadNanos;
+  private long lastSnapshotNanos;
+  private boolean isSnapshotAborted;
+  private long snapshotRetryNanos;
   private long lastDurableNanos;
   private long uploadRetryNanos;
   private int uploadFailureCount;
-  private int uploadTimeoutFactor = 1;
 
   BarrierSchedule(
       LeaderContext context,
@@ -90,10 +100,15 @@ final class BarrierSchedule {
     // A new leader continues its predecessor's period, so that frequent failovers cannot prevent
     // durable checkpoints.
     ClusterMetadata metadata = context.getMetadata();
-    recordUpload(
-        metadata.getCheckpointsCount() == 0
-            ? context.getWallMillis()
-            : MetadataQueries.getDurableCheckpoint(metadata).getTriggerTimeMillis());
+    boolean isNew = metadata.getCheckpointsCount() == 0;
+    lastUploadNanos =
+        isNew
+            ? context.getNowNanos()
+            : convertToNanos(MetadataQueries.getDurableCheckpoint(metadata).getTriggerTimeMillis());
+    lastSnapshotNanos =
+        isNew
+            ? lastUploadNanos
+            : convertToNanos(MetadataQueries.getLatestSnapshot(metadata).getTriggerTimeMillis());
     lastDurableNanos = lastUploadNanos;
   }
 
@@ -104,6 +119,7 @@ final class BarrierSchedule {
       attemptStartNanos = context.getNowNanos();
       // Promoted key groups get their backups at barriers, so no earlier pause delays the first.
       nextBarrierNanos = 0;
+      alignmentPauseEndNanos = 0;
     }
     if (context.getMetadata().getHandoff().getEpoch() > lastHandoffEpoch) {
       lastHandoffEpoch = context.getMetadata().getHandoff().getEpoch();
@@ -131,8 +147,8 @@ final class BarrierSchedule {
             || backups.isSeeding());
   }
 
-  /** {@code isRequested} overrides the interval, but not the delay after a failure. */
-  boolean isUploadDue(boolean isRequested) {
+  /** {@code isRequested} overrides the intervals, but not the delay after a failure. */
+  boolean isUploadDue(boolean isRequested, boolean isOtherwiseDue) {
     // Frequent recoveries from replicated checkpoints must not keep every later one from becoming
     // durable (M2).
     boolean isOverdue =
@@ -144,18 +160,44 @@ final class BarrierSchedule {
                 && loop.hasElapsed(lastReplayNanos, DELAY_AFTER_REPLAY))
             || loop.hasElapsed(attemptStartNanos, config.interval());
     return loop.hasReached(uploadRetryNanos)
+        && (isRequested || (isReplayOver && (uploadFailureCount > 0 || isOtherwiseDue)));
+  }
+
+  boolean isSnapshotDue(boolean isRequested) {
+    return loop.hasReached(snapshotRetryNanos)
         && (isRequested
-            || (isReplayOver
-                && (uploadFailureCount > 0
-                    || loop.hasElapsed(lastUploadNanos, computeUploadInterval()))));
+            || isSnapshotAborted
+            || loop.hasElapsed(lastSnapshotNanos, computeSnapshotInterval())
+            || MetadataQueries.getLogLength(context.getMetadata()) >= MAX_LOG_LENGTH);
+  }
+
+  /** Returns whether the checkpoint log should get an entry. An idle job gets none (D4). */
+  boolean isEntryDue() {
+    return config.isLogEnabled()
+        && loop.hasElapsed(lastUploadNanos, config.saveInterval())
+        && loop.hasReached(alignmentPauseEndNanos)
+        && !activity.isSaved()
+        && context.getNowNanos() - lastUploadNanos >= computeBacklogPauseNanos()
+        && context.getMetadata().getCheckpointsCount()
+            < MAX_UNPUBLISHED_ENTRY_COUNT + (long) config.retainedCount() * MAX_LOG_LENGTH;
+  }
+
+  /** Returns whether the next upload is an entry of the checkpoint log, and not only a snapshot. */
+  boolean needsEntry() {
+    return config.isLogEnabled()
+        && !(activity.isSaved()
+            && MetadataQueries.getLogLength(context.getMetadata()) == 0
+            && loop.hasElapsed(lastSnapshotNanos, config.interval()));
   }
 
   /**
    * The first barrier of a handoff seeds the new owners. If alignments are so slow that the next
    * upload would supersede it, that upload starts early and seeds them instead.
    */
-  private Duration computeUploadInterval() {
-    return isFirstHandoffBarrierPending && alignmentTimeoutNanos > MIN_ALIGNMENT_TIMEOUT.toNanos()
+  private Duration computeSnapshotInterval() {
+    return !config.isLogEnabled()
+            && isFirstHandoffBarrierPending
+            && alignmentTimeoutNanos > MIN_ALIGNMENT_TIMEOUT.toNanos()
         ? config.interval().minusNanos(alignmentTimeoutNanos)
         : config.interval();
   }
@@ -164,12 +206,7 @@ final class BarrierSchedule {
     return Duration.ofNanos(alignmentTimeoutNanos);
   }
 
-  /** Returns how long an upload may go without progress. */
-  Duration getUploadTimeout() {
-    return config.timeout().multipliedBy(uploadTimeoutFactor);
-  }
-
-  /** Returns the time over which the workers spread the uploads of a periodic checkpoint. */
+  /** Returns the time over which the workers spread the uploads of a periodic snapshot. */
   static Duration computeUploadSpread(CheckpointConfig config) {
     return Collections.min(
         List.of(config.interval().dividedBy(3), config.timeout().dividedBy(4), MAX_UPLOAD_SPREAD));
@@ -180,11 +217,6 @@ final class BarrierSchedule {
     return uploadFailureCount;
   }
 
-  /** Returns whether the upload has run for longer than {@code checkpoint.timeout}. */
-  boolean isOverdue(Upload upload) {
-    return context.getMillisSince(upload.getStartNanos()) > config.timeout().toMillis();
-  }
-
   void recordBarrier() {
     isFirstHandoffBarrierPending = false;
     lastBarrierNanos = context.getNowNanos();
@@ -193,7 +225,7 @@ final class BarrierSchedule {
 
   /** Records that a barrier has been acknowledged by every worker, or has timed out. */
   void recordAlignment(Barrier barrier) {
-    if (barrier.getUpload() != null) {
+    if (barrier.hasSnapshot()) {
       return; // A snapshot for the store takes longer, which says nothing of the next barrier.
     }
     long nowNanos = context.getNowNanos();
@@ -203,47 +235,66 @@ final class BarrierSchedule {
             ALIGNMENT_TIMEOUT_FACTOR * durationNanos,
             MIN_ALIGNMENT_TIMEOUT.toNanos(),
             maxAlignmentTimeoutNanos);
-    nextBarrierNanos =
-        Math.max(nextBarrierNanos, nowNanos + Math.min(durationNanos, maxAlignmentTimeoutNanos));
+    alignmentPauseEndNanos = nowNanos + Math.min(durationNanos, maxAlignmentTimeoutNanos);
+    nextBarrierNanos = Math.max(nextBarrierNanos, alignmentPauseEndNanos);
   }
 
-  void recordUpload(long triggerMillis) {
-    long ageMillis =
-        Math.clamp(context.getWallMillis() - triggerMillis, 0, config.interval().toMillis());
-    lastUploadNanos = context.getNowNanos() - TimeUnit.MILLISECONDS.toNanos(ageMillis);
+  void recordUpload(long triggerMillis, boolean hasSnapshot) {
+    lastUploadNanos = convertToNanos(triggerMillis);
+    if (hasSnapshot) {
+      lastSnapshotNanos = lastUploadNanos;
+      isSnapshotAborted = false;
+    }
+  }
+
+  /** Keeps requested entries within the checkpoint log's rate of writes (D4). */
+  void recordLogWrites(long writeCount) {
+    long pauseNanos = TimeUnit.SECONDS.toNanos(writeCount) / LogWriters.MAX_WRITES_PER_SECOND;
+    uploadRetryNanos = context.getNowNanos() + Math.min(pauseNanos, config.interval().toNanos());
+  }
+
+  void recordDurable() {
+    uploadFailureCount = 0;
+    lastDurableNanos = context.getNowNanos();
   }
 
   /**
-   * Bytes in socket buffers and a manifest show no progress while they drain. So a timeout that
-   * interrupts them doubles the next one, until an upload needs less than the configured timeout.
+   * {@code failureCount} counts the consecutive snapshots that the store or a worker has failed.
    */
-  void extendUploadTimeout() {
-    uploadTimeoutFactor = Math.min(2 * uploadTimeoutFactor, MAX_UPLOAD_TIMEOUT_FACTOR);
-  }
-
-  void recordDurable(Upload upload) {
-    uploadFailureCount = 0;
-    uploadTimeoutFactor = isOverdue(upload) ? uploadTimeoutFactor : 1;
-    lastDurableNanos = context.getNowNanos();
+  void recordAbortedSnapshot(int failureCount) {
+    isSnapshotAborted = true;
+    snapshotRetryNanos = failureCount == 0 ? 0 : computeRetryNanos(failureCount);
   }
 
   /** An upload that a recovery has interrupted is repeated without a backoff. */
   void recordFailure(Upload upload) {
     uploadFailureCount++;
     if (upload.getAttempt().equals(context.getAttemptNumber())) {
-      var backoff = new Backoff(INITIAL_RETRY_DELAY, config.interval());
-      uploadRetryNanos = context.getNowNanos() + backoff.getDelay(uploadFailureCount).toNanos();
+      uploadRetryNanos = Math.max(uploadRetryNanos, computeRetryNanos(uploadFailureCount));
     }
+    isSnapshotAborted |= !upload.isLogged();
+  }
+
+  private long computeRetryNanos(int failureCount) {
+    var backoff = new Backoff(INITIAL_RETRY_DELAY, config.interval());
+    return context.getNowNanos() + backoff.getDelay(failureCount).toNanos();
+  }
+
+  private long convertToNanos(long triggerMillis) {
+    long ageMillis =
+        Math.clamp(context.getWallMillis() - triggerMillis, 0, config.interval().toMillis());
+    return context.getNowNanos() - TimeUnit.MILLISECONDS.toNanos(ageMillis);
+  }
+
+  private long computePauseNanos() {
+    return activity.isIdle() ? MAX_IDLE_INTERVAL.toNanos() : computeBacklogPauseNanos();
   }
 
   /**
    * Under a backlog, rarer barriers merge more changes of a key, and a recovery then replays no
    * more than the job is already behind (M6). See journal/replication-cost.md.
    */
-  private long computePauseNanos() {
-    if (activity.isIdle()) {
-      return MAX_IDLE_INTERVAL.toNanos();
-    }
+  private long computeBacklogPauseNanos() {
     long backlogNanos = activity.estimateBacklog().toNanos();
     return backlogNanos > MIN_BACKLOG.toNanos()
         ? Math.min(

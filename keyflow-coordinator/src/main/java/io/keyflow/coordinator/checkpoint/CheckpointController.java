@@ -24,6 +24,7 @@ import io.keyflow.protocol.metadata.ClusterMetadata;
 import io.keyflow.protocol.metadata.CompletedCheckpoint;
 import io.keyflow.protocol.metadata.Handoff;
 import io.keyflow.protocol.metadata.MetadataCommand;
+import io.keyflow.runtime.config.CheckpointConfig;
 import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -31,6 +32,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 
 /**
  * Starts barriers: it allocates their IDs, selects their participants and triggers them. The {@link
@@ -48,6 +50,7 @@ public final class CheckpointController implements LeaderComponent {
   private final BarrierLifecycle lifecycle;
   private final CommandWriter writer;
   private final UploadReporter uploads;
+  private final LogCompactor compactor;
 
   /** The latest allocation that this leader has proposed. */
   private AllocateCheckpoint allocation = AllocateCheckpoint.getDefaultInstance();
@@ -59,6 +62,8 @@ public final class CheckpointController implements LeaderComponent {
   private boolean isHandoffWaiting;
 
   private boolean isFirstStep = true;
+
+  /** Of the latest checkpoint that was uploaded. An entry of the checkpoint log has none. */
   private Duration uploadSpread = Duration.ZERO;
 
   public CheckpointController(
@@ -70,6 +75,7 @@ public final class CheckpointController implements LeaderComponent {
     history = new CheckpointHistory(context);
     lifecycle = new BarrierLifecycle(context, membership, schedule, history);
     uploads = lifecycle.getUploadReporter();
+    compactor = lifecycle.getCompactor();
     writer = new CommandWriter(context);
     lastUsedId = context.getMetadata().getLastCheckpointId();
   }
@@ -85,7 +91,7 @@ public final class CheckpointController implements LeaderComponent {
   }
 
   public Optional<WorkerSession> findRepeatedlyFailingWorker() {
-    return uploads.findRepeatedlyFailingWorker();
+    return uploads.findRepeatedlyFailingWorker().or(compactor::findRepeatedlyFailingWorker);
   }
 
   /** Returns whether the log is about to list other copies than it does now. */
@@ -113,7 +119,12 @@ public final class CheckpointController implements LeaderComponent {
                 upload ->
                     hasElapsed(upload.getStartNanos(), HANDOFF_WAIT.plus(uploadSpread))
                         && hasElapsed(upload.getAlignedNanos(), HANDOFF_WAIT))) {
-      proposeAllocation(epoch, context.isStoreOwner());
+      proposeAllocation(
+          AllocateCheckpoint.newBuilder()
+              .setHandoffEpoch(epoch.value())
+              .setOnlyReplicated(!context.isStoreOwner())
+              .setLogged(
+                  context.isStoreOwner() && context.getConfig().checkpoint().isLogEnabled()));
     }
   }
 
@@ -126,14 +137,20 @@ public final class CheckpointController implements LeaderComponent {
     if (!handoff.getOnlyReplicated()) {
       trigger
           .setBaseCheckpointId(handoff.getBaseCheckpointId())
+          .setLogged(handoff.getLogged())
           .setUploadSpreadMillis((int) computeHandoffSpread(context).toMillis());
+      if (!handoff.getLogged()) {
+        trigger.setSnapshotBaseId(handoff.getSnapshotBaseId());
+      }
     }
     return trigger.build();
   }
 
   /** A drained worker waits for this upload, so it is faster than a periodic one. */
   private static Duration computeHandoffSpread(LeaderContext context) {
-    return BarrierSchedule.computeUploadSpread(context.getConfig().checkpoint()).dividedBy(3);
+    return context.getMetadata().getHandoff().getLogged()
+        ? Duration.ZERO
+        : BarrierSchedule.computeUploadSpread(context.getConfig().checkpoint()).dividedBy(3);
   }
 
   /** Returns whether every member of a running attempt can take part in a checkpoint. */
@@ -170,10 +187,27 @@ public final class CheckpointController implements LeaderComponent {
     switch (message.getBodyCase()) {
       case REPLICATION_ACKNOWLEDGEMENT ->
           lifecycle.recordSnapshot(worker, message.getReplicationAcknowledgement());
-      case CHECKPOINT_ACKNOWLEDGEMENT ->
+      case CHECKPOINT_ACKNOWLEDGEMENT -> {
+        if (message.getCheckpointAcknowledgement().getCompaction()) {
+          compactor.recordObject(worker, message.getCheckpointAcknowledgement());
+        } else {
           lifecycle.recordObject(worker, message.getCheckpointAcknowledgement());
-      case CHECKPOINT_PROGRESS -> lifecycle.recordProgress(worker, message.getCheckpointProgress());
-      case CHECKPOINT_DECLINE -> lifecycle.recordDecline(worker, message.getCheckpointDecline());
+        }
+      }
+      case CHECKPOINT_PROGRESS -> {
+        if (message.getCheckpointProgress().getCompaction()) {
+          compactor.recordProgress(worker, message.getCheckpointProgress());
+        } else {
+          lifecycle.recordProgress(worker, message.getCheckpointProgress());
+        }
+      }
+      case CHECKPOINT_DECLINE -> {
+        if (message.getCheckpointDecline().getCompaction()) {
+          compactor.recordDecline(worker, message.getCheckpointDecline());
+        } else {
+          lifecycle.recordDecline(worker, message.getCheckpointDecline());
+        }
+      }
       default ->
           throw new IllegalArgumentException(message.getBodyCase() + " does not answer a trigger");
     }
@@ -201,7 +235,7 @@ public final class CheckpointController implements LeaderComponent {
       triggerIfDue(metadata);
     } else if (handoff.getCheckpointId() > lastUsedId) {
       uploadSpread = computeHandoffSpread(context);
-      startBarrier(handoff.getCheckpointId(), !handoff.getOnlyReplicated());
+      startBarrier(createHandoffTrigger(context));
     }
     isHandoffWaiting = false;
   }
@@ -209,6 +243,7 @@ public final class CheckpointController implements LeaderComponent {
   @Override
   public void collectWaitReasons(List<WaitReason> reasons) {
     uploads.collectWaitReasons(reasons);
+    compactor.collectWaitReasons(reasons);
     membership.getMembers().stream()
         .filter(this::isAheadOfLog)
         .findFirst()
@@ -220,26 +255,36 @@ public final class CheckpointController implements LeaderComponent {
     if (inFlight.filter(barrier -> !maySupersede(barrier)).isPresent()) {
       return;
     }
+    boolean isSnapshotRequested = isAnyReported(WorkerReport::getSnapshotRequested);
     boolean isRequested =
         uploads.isRequested()
             || MetadataQueries.isHandoffAwaitingCheckpoint(metadata)
             || metadata.getRetainedWorkersCount() > 0
-            || membership.getMembers().stream()
-                .anyMatch(member -> member.getAttemptReport().getCheckpointRequested());
+            || isAnyReported(
+                report ->
+                    report.getCheckpointRequested()
+                        && !(report.getSnapshotRequested() && compactor.isCompacting()));
+    boolean isSnapshotDue =
+        !compactor.isCompacting() && schedule.isSnapshotDue(isSnapshotRequested);
     if (context.isStoreOwner()
         && !isHandoffWaiting
         && lifecycle.findUpload().isEmpty()
-        && schedule.isUploadDue(isRequested)) {
+        && schedule.isUploadDue(
+            isRequested, isSnapshotDue || (inFlight.isEmpty() && schedule.isEntryDue()))) {
       if (canTrigger()) {
-        uploadSpread =
-            isRequested
-                ? Duration.ZERO
-                : BarrierSchedule.computeUploadSpread(context.getConfig().checkpoint());
-        triggerUpload(metadata);
+        boolean isUrgent =
+            context.getConfig().checkpoint().isLogEnabled() ? isSnapshotRequested : isRequested;
+        triggerUpload(metadata, isSnapshotDue, isUrgent);
       }
     } else if (inFlight.isEmpty() && schedule.isReplicationEnabled()) {
       triggerReplicationIfDue(metadata);
     }
+  }
+
+  private boolean isAnyReported(Predicate<WorkerReport> condition) {
+    return membership.getMembers().stream()
+        .map(WorkerSession::getAttemptReport)
+        .anyMatch(condition);
   }
 
   /** An upload supersedes only a barrier without one (M6), and only if its alignment is slow. */
@@ -250,40 +295,59 @@ public final class CheckpointController implements LeaderComponent {
             barrier.getTriggerNanos(), context.getConfig().checkpoint().replicationInterval());
   }
 
-  private void triggerUpload(ClusterMetadata metadata) {
+  private void triggerUpload(ClusterMetadata metadata, boolean isSnapshotDue, boolean isUrgent) {
     long checkpointId = allocation.getCheckpointId();
     if (checkpointId > lastUsedId
         && checkpointId == metadata.getPendingCheckpointId()
         && checkpointId == metadata.getLastCheckpointId()
         && allocation.getAttempt() == context.getAttemptNumber().value()) {
-      sendTriggers(
-          createTrigger(metadata, checkpointId)
-              .setBaseCheckpointId(MetadataQueries.getDurableCheckpointId(metadata).value())
-              .setUploadSpreadMillis((int) uploadSpread.toMillis())
-              .build());
+      sendTriggers(createUploadTrigger(metadata, isUrgent));
     } else {
-      proposeAllocation(OwnershipEpoch.NONE, true);
+      boolean isLogged = compactor.isCompacting() || schedule.needsEntry();
+      proposeAllocation(
+          AllocateCheckpoint.newBuilder()
+              .setLogged(isLogged)
+              .setStartsSnapshot(isLogged && isSnapshotDue));
     }
+  }
+
+  private TriggerCheckpoint createUploadTrigger(ClusterMetadata metadata, boolean isUrgent) {
+    CheckpointConfig config = context.getConfig().checkpoint();
+    boolean isLogged = allocation.getLogged();
+    // The next entry would wait for a snapshot that is uploaded without one.
+    Duration spread =
+        isUrgent || isLogged != config.isLogEnabled()
+            ? Duration.ZERO
+            : BarrierSchedule.computeUploadSpread(config);
+    uploadSpread = isLogged ? Duration.ZERO : spread;
+    TriggerCheckpoint.Builder trigger =
+        createTrigger(metadata, allocation.getCheckpointId())
+            .setBaseCheckpointId(MetadataQueries.getDurableCheckpointId(metadata).value())
+            .setLogged(isLogged);
+    if (!isLogged || allocation.getStartsSnapshot()) {
+      trigger
+          .setSnapshotBaseId(MetadataQueries.getLatestSnapshotId(metadata).value())
+          .setUploadSpreadMillis((int) spread.toMillis());
+    }
+    return trigger.build();
   }
 
   private void triggerReplicationIfDue(ClusterMetadata metadata) {
     if (metadata.getReservedCheckpointId() <= lastUsedId) {
       if (canTrigger()) {
-        proposeAllocation(OwnershipEpoch.NONE, false);
+        proposeAllocation(AllocateCheckpoint.newBuilder().setOnlyReplicated(true));
       }
     } else if (schedule.isReplicationDue() && canTrigger()) {
       sendTriggers(createTrigger(metadata, metadata.getReservedCheckpointId()).build());
     }
   }
 
-  private void proposeAllocation(OwnershipEpoch handoffEpoch, boolean isUploaded) {
+  private void proposeAllocation(AllocateCheckpoint.Builder request) {
     if (writer.isIdle()) {
       allocation =
-          AllocateCheckpoint.newBuilder()
+          request
               .setAttempt(context.getAttemptNumber().value())
               .setCheckpointId(context.getMetadata().getLastCheckpointId() + 1)
-              .setHandoffEpoch(handoffEpoch.value())
-              .setOnlyReplicated(!isUploaded)
               .setTimeMillis(context.getWallMillis())
               .build();
       writer.proposeCommand(MetadataCommand.newBuilder().setAllocateCheckpoint(allocation));
@@ -299,21 +363,43 @@ public final class CheckpointController implements LeaderComponent {
   }
 
   private void sendTriggers(TriggerCheckpoint trigger) {
-    Barrier barrier = startBarrier(trigger.getCheckpointId(), trigger.hasBaseCheckpointId());
+    Barrier barrier = startBarrier(trigger);
     for (WorkerSession worker : barrier.getParticipants()) {
       worker.sendMessage(CoordinatorMessage.newBuilder().setTriggerCheckpoint(trigger));
     }
   }
 
-  private Barrier startBarrier(long checkpointId, boolean isUploaded) {
+  private Barrier startBarrier(TriggerCheckpoint trigger) {
     Map<WorkerSession, WorkerAssignment> shares = indexShares();
     long nowMillis = context.getWallMillis();
-    Upload upload = isUploaded ? createUpload(nowMillis, shares.keySet(), false) : null;
-    var barrier = new Barrier(context, checkpointId, nowMillis, shares, upload);
+    long checkpointId = trigger.getCheckpointId();
+    Upload upload = null;
+    if (trigger.hasBaseCheckpointId()) {
+      upload = createUpload(nowMillis, shares.keySet(), false);
+      schedule.recordUpload(nowMillis, trigger.hasSnapshotBaseId());
+      if (upload.isLogged()) {
+        routeEntry(upload, shares.keySet());
+      }
+      if (upload.isLogged() && trigger.hasSnapshotBaseId()) {
+        compactor.startSnapshot(upload, shares.keySet());
+      }
+    }
+    var barrier =
+        new Barrier(context, checkpointId, nowMillis, shares, upload, trigger.hasSnapshotBaseId());
     lastUsedId = checkpointId;
     schedule.recordBarrier();
     lifecycle.addBarrier(barrier);
     return barrier;
+  }
+
+  private void routeEntry(Upload entry, Set<WorkerSession> participants) {
+    entry.setRoutes(lifecycle.getLogWriters().assignRoutes(entry.getId().value(), participants));
+    entry
+        .getRoutes()
+        .forEach(
+            (worker, route) ->
+                worker.sendMessage(CoordinatorMessage.newBuilder().setLogRoute(route)));
+    schedule.recordLogWrites(participants.stream().filter(entry::isWriter).count() + 1);
   }
 
   /** Continues or ends the previous leader's barriers. Workers repeat what they have sent it. */
@@ -328,7 +414,9 @@ public final class CheckpointController implements LeaderComponent {
       Map<WorkerSession, WorkerAssignment> shares = indexShares();
       long triggerMillis = metadata.getPendingCheckpointTimeMillis();
       Upload upload = createUpload(triggerMillis, shares.keySet(), true);
-      var barrier = new Barrier(context, pendingId, triggerMillis, shares, upload);
+      schedule.recordUpload(triggerMillis, !upload.isLogged());
+      var barrier =
+          new Barrier(context, pendingId, triggerMillis, shares, upload, !upload.isLogged());
       barrier.changePhase(BarrierPhase.UPLOADING);
       lifecycle.addBarrier(barrier);
     }
@@ -336,7 +424,7 @@ public final class CheckpointController implements LeaderComponent {
     if (handoff.getPhase() == Handoff.Phase.PHASE_COMMITTED) {
       if (handoff.getCheckpointId() > replicatedId) {
         // Its upload may have been declined, so a later barrier becomes the durable one.
-        startBarrier(handoff.getCheckpointId(), false);
+        startBarrier(createTrigger(metadata, handoff.getCheckpointId()).build());
       }
     } else if (metadata.getReservedCheckpointId() != 0) {
       lifecycle.announceAbort(lastUsedId); // It may have reached only some of the workers.
@@ -356,8 +444,8 @@ public final class CheckpointController implements LeaderComponent {
             context.getNowNanos(),
             participants,
             isAdopted ? new CompletableFuture<>() : uploads.takeRequest(),
-            isAdopted);
-    schedule.recordUpload(triggerMillis);
+            isAdopted,
+            metadata.getPendingCheckpointLogged());
     history.recordStarted(upload, participants.size());
     return upload;
   }

@@ -9,8 +9,7 @@ import io.keyflow.coordinator.metadata.ReplicaIndex;
 import io.keyflow.coordinator.status.CheckpointStatus;
 import io.keyflow.protocol.metadata.CompletedCheckpoint;
 import io.keyflow.protocol.metadata.ReplicatedCheckpoint;
-import java.util.ArrayDeque;
-import java.util.Deque;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -23,7 +22,7 @@ final class CheckpointHistory {
   private static final int MAX_ENTRY_COUNT = 500;
 
   private final LeaderContext context;
-  private final Deque<CheckpointStatus> entries = new ArrayDeque<>();
+  private final List<CheckpointStatus> entries = new ArrayList<>();
   private long latestDurableId;
   private long skippedCount;
 
@@ -44,8 +43,9 @@ final class CheckpointHistory {
         CheckpointStatus.Outcome.COMPLETED,
         checkpoint.getTriggerTimeMillis(),
         checkpoint.getDurationMillis(),
-        checkpoint.getSizeBytes(),
+        checkpoint.getSizeBytes() + checkpoint.getSnapshotSizeBytes(),
         checkpoint.getStateBytes(),
+        MetadataQueries.hasSnapshot(checkpoint),
         checkpoint.getManifestName(),
         slowestWorker,
         null);
@@ -119,6 +119,8 @@ final class CheckpointHistory {
             requireNonNull(status.manifestName()),
             "size_bytes",
             status.sizeBytes(),
+            "snapshot",
+            status.snapshot(),
             "duration_ms",
             status.durationMs()));
   }
@@ -134,6 +136,32 @@ final class CheckpointHistory {
             status.attempt(),
             "cause",
             requireNonNull(status.failure())));
+  }
+
+  /** Records the snapshot beside an entry of the checkpoint log. */
+  void recordSnapshot(CompletedCheckpoint checkpoint, long durationMillis) {
+    entries.replaceAll(
+        status ->
+            status.id() == checkpoint.getCheckpointId()
+                ? createStatus(checkpoint, status.slowestWorker())
+                : status);
+    context.recordEvent(
+        "snapshot_completed",
+        Map.of(
+            "checkpoint_id", checkpoint.getCheckpointId(),
+            "attempt", checkpoint.getAttempt(),
+            "manifest", checkpoint.getSnapshotManifestName(),
+            "size_bytes", checkpoint.getSnapshotSizeBytes(),
+            "duration_ms", durationMillis));
+  }
+
+  void recordAbortedSnapshot(Upload upload, String cause) {
+    context.recordEvent(
+        "snapshot_aborted",
+        Map.of(
+            "checkpoint_id", upload.getId().value(),
+            "attempt", upload.getAttempt().value(),
+            "cause", cause));
   }
 
   /**

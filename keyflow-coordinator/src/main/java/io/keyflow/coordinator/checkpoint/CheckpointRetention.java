@@ -28,7 +28,8 @@ import java.util.stream.Stream;
 
 /**
  * Removes old checkpoints from the replicated state, and only then deletes the objects that nothing
- * references (K4). Periodic listings also find what aborted checkpoints and deposed nodes wrote.
+ * references (K4). It counts snapshots, and keeps the entries of the checkpoint log after the
+ * oldest (D2). Periodic listings also find what aborted checkpoints and deposed nodes wrote.
  */
 public final class CheckpointRetention implements LeaderComponent {
   /**
@@ -50,6 +51,7 @@ public final class CheckpointRetention implements LeaderComponent {
   private long endedUploadId;
 
   private long sweptUploadId;
+  private long sweptPendingSnapshotId;
   private ClusterMetadata examinedMetadata = ClusterMetadata.getDefaultInstance();
   private List<CompletedCheckpoint> expiredCheckpoints = List.of();
 
@@ -103,8 +105,15 @@ public final class CheckpointRetention implements LeaderComponent {
       endedUploadId = observedUploadId;
     }
     observedUploadId = metadata.getLastUploadCheckpointId();
-    long endedId =
-        Math.max(endedUploadId, MetadataQueries.getDurableCheckpointId(metadata).value());
+    long endedId = endedUploadId;
+    // A further entry of the checkpoint log frees nothing.
+    List<CompletedCheckpoint> compacted =
+        checkpoints.subList(0, checkpoints.size() - MetadataQueries.getLogLength(metadata));
+    boolean hasGarbage =
+        !compacted.equals(sweptCheckpoints)
+            || metadata.getPendingSnapshotId() != sweptPendingSnapshotId
+            || endedId
+                > Math.max(sweptUploadId, MetadataQueries.getDurableCheckpointId(metadata).value());
     List<Long> expiredIds =
         listExpiredCheckpoints(metadata).stream()
             .filter(checkpoint -> !checkpointsByPinId.containsValue(checkpoint))
@@ -115,15 +124,15 @@ public final class CheckpointRetention implements LeaderComponent {
           MetadataCommand.newBuilder()
               .setDiscardCheckpoints(
                   DiscardCheckpoints.newBuilder().addAllCheckpointIds(expiredIds)));
-    } else if ((!checkpoints.equals(sweptCheckpoints) || endedId > sweptUploadId)
-        && deletionCallers.stream().allMatch(BlockingCaller::isIdle)) {
+    } else if (hasGarbage && deletionCallers.stream().allMatch(BlockingCaller::isIdle)) {
       // A checkpoint can be pinned while the command that discards it is in flight.
       List<CompletedCheckpoint> retained =
           Stream.concat(checkpoints.stream(), checkpointsByPinId.values().stream()).toList();
       listingCaller.startCall(
           () -> findDeletableObjects(metadata, retained, endedId),
           names -> {
-            sweptCheckpoints = checkpoints;
+            sweptCheckpoints = compacted;
+            sweptPendingSnapshotId = metadata.getPendingSnapshotId();
             sweptUploadId = endedId;
             startDeletions(names);
           });
@@ -145,13 +154,16 @@ public final class CheckpointRetention implements LeaderComponent {
 
   private List<CompletedCheckpoint> listExpiredCheckpoints(ClusterMetadata metadata) {
     if (!OutputQueries.hasSameOutput(examinedMetadata, metadata)) {
+      long oldestRetainedId =
+          metadata.getCheckpointsList().reversed().stream()
+              .filter(MetadataQueries::hasSnapshot)
+              .skip(context.getConfig().checkpoint().retainedCount() - 1)
+              .mapToLong(CompletedCheckpoint::getCheckpointId)
+              .findFirst()
+              .orElse(0);
       expiredCheckpoints =
           metadata.getCheckpointsList().stream()
-              .limit(
-                  Math.max(
-                      0,
-                      metadata.getCheckpointsCount()
-                          - context.getConfig().checkpoint().retainedCount()))
+              .takeWhile(checkpoint -> checkpoint.getCheckpointId() < oldestRetainedId)
               .filter(checkpoint -> !MetadataQueries.hasUnpublishedOutput(metadata, checkpoint))
               .toList();
     }
@@ -165,7 +177,9 @@ public final class CheckpointRetention implements LeaderComponent {
       throws IOException {
     OwnerCheck.checkOwner(context.getDeployment().store(), metadata);
     List<String> names =
-        new ArrayList<>(finder.findUnreferencedObjects(metadata.getClusterId(), retained));
+        new ArrayList<>(
+            finder.findUnreferencedObjects(
+                metadata.getClusterId(), retained, metadata.getPendingSnapshotId()));
     long durableId = MetadataQueries.getDurableCheckpointId(metadata).value();
     if (endedId > durableId) {
       names.addAll(finder.discardAbortedCheckpoints(metadata.getClusterId(), durableId, endedId));

@@ -1,5 +1,6 @@
 package io.keyflow.coordinator.checkpoint;
 
+import io.keyflow.coordinator.leader.LeaderContext;
 import io.keyflow.coordinator.membership.WorkerSession;
 import io.keyflow.protocol.id.AttemptId;
 import java.util.Optional;
@@ -23,13 +24,20 @@ final class FailingWorkerTracker {
   }
 
   /**
-   * Counts a delay of {@code pending} as a failure, and ignores attempts other than {@code
-   * attempt}.
+   * Returns the only worker that failed the last upload of the present attempt, if it also failed
+   * the one before or delays {@code pending} without progress.
    */
-  Optional<WorkerSession> findRepeatedlyFailingWorker(AttemptId attempt, @Nullable Upload pending) {
+  Optional<WorkerSession> findRepeatedlyFailingWorker(
+      LeaderContext context, @Nullable Upload pending) {
+    if (lastFailingWorker.isEmpty() || !lastFailureAttempt.equals(context.getAttemptNumber())) {
+      return Optional.empty();
+    }
     boolean isRepeated =
         hasWorkerFailedRepeatedly
             || (pending != null && pending.findSoleFailingWorker().equals(lastFailingWorker));
-    return lastFailingWorker.filter(_ -> isRepeated && lastFailureAttempt.equals(attempt));
+    long sinceNanos = context.getNowNanos() - UploadReporter.STALL_THRESHOLD.toNanos();
+    return lastFailingWorker.filter(
+        worker ->
+            isRepeated && (pending == null || !pending.isProgressingSince(worker, sinceNanos)));
   }
 }

@@ -3,6 +3,7 @@ package io.keyflow.coordinator.checkpoint;
 import io.keyflow.coordinator.leader.LeaderContext;
 import io.keyflow.coordinator.membership.Membership;
 import io.keyflow.coordinator.membership.WorkerSession;
+import io.keyflow.coordinator.metadata.MetadataQueries;
 import io.keyflow.coordinator.metadata.ReplicaIndex;
 import io.keyflow.protocol.control.WorkerStatistics;
 import io.keyflow.protocol.id.OwnershipEpoch;
@@ -38,6 +39,12 @@ final class JobActivity {
         && ReplicaIndex.countPromotableKeyGroups(metadata) == context.getConfig().keyGroupCount();
   }
 
+  /** Returns whether the job has done no work since before the latest durable checkpoint (D4). */
+  boolean isSaved() {
+    return context.getMillisSince(lastChangeNanos) >= IDLE_DELAY.toMillis()
+        && MetadataQueries.getDurableCheckpointId(context.getMetadata()).value() > lastIdAtChange;
+  }
+
   /** Returns the age of the oldest statistics on which {@link #isIdle} relies. */
   long getStatisticsAgeMillis() {
     return statisticsAgeMillis;
@@ -47,10 +54,15 @@ final class JobActivity {
   void observeMembers() {
     long newRecordCount = 0;
     boolean hasChanges = false;
+    boolean isLogEnabled = context.getConfig().checkpoint().isLogEnabled();
     statisticsAgeMillis = 0;
     for (WorkerSession member : membership.getMembers()) {
       WorkerStatistics statistics = member.getStatistics();
-      if (statistics.getStateChanged() || !member.hasCurrentStatistics()) {
+      // A barrier between two samples hides a change from the first condition.
+      if (statistics.getStateChanged()
+          || statistics.getUndoTurnoverPerSecond() > 0
+          || (isLogEnabled && member.getAttemptReport().getHasUnsavedOutput())
+          || !member.hasCurrentStatistics()) {
         hasChanges = true;
         break;
       }

@@ -1,15 +1,23 @@
 package io.keyflow.coordinator.checkpoint;
 
+import io.keyflow.api.connector.CheckpointStore;
+import io.keyflow.checkpoint.BlockChains;
 import io.keyflow.checkpoint.ManifestStore;
+import io.keyflow.checkpoint.ObjectNames;
 import io.keyflow.coordinator.leader.LeaderContext;
 import io.keyflow.coordinator.metadata.MetadataQueries;
 import io.keyflow.coordinator.store.OwnerCheck;
 import io.keyflow.protocol.control.CheckpointAcknowledgement;
+import io.keyflow.protocol.manifest.CheckpointObject;
 import io.keyflow.protocol.manifest.Manifest;
 import io.keyflow.protocol.metadata.ClusterMetadata;
+import io.keyflow.protocol.metadata.CompleteSnapshot;
 import io.keyflow.protocol.metadata.CompletedCheckpoint;
+import java.io.IOException;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.Callable;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -22,44 +30,121 @@ import org.jspecify.annotations.Nullable;
  */
 final class ManifestWriter {
   private final LeaderContext context;
+  private final CheckpointStore store;
   private final ManifestStore manifestStore;
-  private @Nullable Manifest lastWrittenManifest;
+
+  /** The latest manifests with and without a parent that were written here. */
+  private volatile @Nullable StoredManifest lastEntry;
+
+  private volatile @Nullable StoredManifest lastParent;
+
+  private record StoredManifest(String name, Manifest manifest) {}
 
   ManifestWriter(LeaderContext context) {
     this.context = context;
-    this.manifestStore = new ManifestStore(context.getDeployment().store());
+    this.store = context.getDeployment().store();
+    this.manifestStore = new ManifestStore(store);
   }
 
+  /** Writes the commit record of a snapshot or of an entry of the checkpoint log (D1). */
   void writeManifest(Upload upload, Consumer<Manifest> onWritten, Consumer<Exception> onFailure) {
     ClusterMetadata metadata = context.getMetadata();
-    CompletedCheckpoint base = MetadataQueries.getDurableCheckpoint(metadata);
-    Manifest cached = lastWrittenManifest;
-    Manifest header = upload.getHeader();
+    String baseName = MetadataQueries.getDurableCheckpoint(metadata).getManifestName();
+    CompletedCheckpoint snapshot = MetadataQueries.getLatestSnapshot(metadata);
     List<CheckpointAcknowledgement> acknowledgements = upload.getObjects().listReceived();
-    context.callBlocking(
+    List<CheckpointObject> newObjects = Manifests.listObjects(acknowledgements);
+    writeManifest(
+        upload,
         () -> {
-          Manifest baseManifest =
-              cached != null && cached.getCheckpointId() == base.getCheckpointId()
-                  ? cached
-                  : manifestStore.readManifest(base.getManifestName());
-          Manifest manifest =
+          Manifest base = readStoredManifest(baseName);
+          Manifest.Builder manifest =
               Manifests.mergeAcknowledgements(
-                  header, baseManifest, acknowledgements, context.getDeployment().fingerprint());
-          UploadCheck.verifyUploads(
-              context.getDeployment().store(), manifest, base.getManifestName());
-          manifestStore.writeManifest(Manifests.getName(manifest), manifest);
-          OwnerCheck.checkOwner(context.getDeployment().store(), metadata);
-          return manifest;
+                  upload.getHeader(),
+                  base,
+                  acknowledgements,
+                  context.getDeployment().fingerprint());
+          if (upload.isLogged() && base.getJob().equals(manifest.getJob())) {
+            Manifests.appendToLog(manifest, baseName, base, snapshot, newObjects);
+          } else {
+            // A parent could have blocks of a stage that an upgrade has removed.
+            Manifests.appendObjects(
+                manifest,
+                resolveManifest(base),
+                newObjects,
+                upload.isLogged() ? base.getCheckpointId() : snapshot.getCheckpointId());
+          }
+          Manifest merged = manifest.build();
+          storeManifest(Manifests.getName(merged), merged, baseName);
+          OwnerCheck.checkOwner(store, metadata);
+          return merged;
         },
-        manifest -> {
-          lastWrittenManifest = manifest;
-          onWritten.accept(manifest);
+        onWritten,
+        onFailure);
+  }
+
+  /** Writes the manifest of the snapshot that was taken at the barrier of {@code entry}. */
+  void writeSnapshotManifest(
+      Upload upload,
+      CompletedCheckpoint entry,
+      Consumer<CompleteSnapshot> onWritten,
+      Consumer<Exception> onFailure) {
+    long previousSnapshotId = MetadataQueries.getLatestSnapshotId(context.getMetadata()).value();
+    List<CheckpointObject> newObjects = Manifests.listObjects(upload.getObjects().listReceived());
+    String name =
+        ObjectNames.getSnapshotName(
+            upload.getHeader().getClusterId(), entry.getCheckpointId(), entry.getAttempt());
+    writeManifest(
+        upload,
+        () -> {
+          Manifest base = resolveManifest(readStoredManifest(entry.getManifestName()));
+          Manifest.Builder manifest = base.toBuilder().clearObjects();
+          Manifests.appendObjects(manifest, base, newObjects, previousSnapshotId);
+          storeManifest(name, manifest.build(), entry.getManifestName());
+          return CompleteSnapshot.newBuilder()
+              .setCheckpointId(entry.getCheckpointId())
+              .setManifestName(name)
+              .setSizeBytes(newObjects.stream().mapToLong(CheckpointObject::getSizeBytes).sum())
+              .build();
         },
+        onWritten,
+        onFailure);
+  }
+
+  private <T> void writeManifest(
+      Upload upload, Callable<T> write, Consumer<T> onWritten, Consumer<Exception> onFailure) {
+    context.callBlocking(
+        write,
+        onWritten,
         failure -> {
           if (failure instanceof UploadCheck.MissingObjectsException missing) {
             upload.rejectObjects(Set.copyOf(missing.getObjectNames()));
           }
           onFailure.accept(failure);
         });
+  }
+
+  private void storeManifest(String name, Manifest manifest, String baseName) throws IOException {
+    UploadCheck.verifyUploads(store, manifest, baseName);
+    manifestStore.writeManifest(name, manifest);
+    if (manifest.hasParent()) {
+      lastEntry = new StoredManifest(name, manifest);
+    } else {
+      lastParent = new StoredManifest(name, manifest);
+    }
+  }
+
+  private Manifest resolveManifest(Manifest manifest) throws IOException {
+    return manifest.hasParent()
+        ? BlockChains.resolveEntry(readStoredManifest(manifest.getParent().getName()), manifest)
+        : manifest;
+  }
+
+  private Manifest readStoredManifest(String name) throws IOException {
+    for (StoredManifest cached : Arrays.asList(lastEntry, lastParent)) {
+      if (cached != null && cached.name().equals(name)) {
+        return cached.manifest();
+      }
+    }
+    return manifestStore.readStoredManifest(name);
   }
 }

@@ -1,24 +1,22 @@
 package io.keyflow.coordinator.checkpoint;
 
 import io.keyflow.api.evolution.JobSchema;
+import io.keyflow.checkpoint.BlockChains;
 import io.keyflow.checkpoint.ObjectNames;
 import io.keyflow.checkpoint.OutputRecords;
 import io.keyflow.coordinator.metadata.InputPositions;
 import io.keyflow.coordinator.metadata.MetadataQueries;
 import io.keyflow.coordinator.metadata.OutputQueries;
 import io.keyflow.protocol.ProtocolVersions;
-import io.keyflow.protocol.assignment.KeyGroupSets;
 import io.keyflow.protocol.control.CheckpointAcknowledgement;
 import io.keyflow.protocol.manifest.CheckpointObject;
 import io.keyflow.protocol.manifest.Manifest;
+import io.keyflow.protocol.manifest.ParentManifest;
 import io.keyflow.protocol.manifest.SinkOutput;
-import io.keyflow.protocol.manifest.StageBlocks;
 import io.keyflow.protocol.metadata.ClusterMetadata;
 import io.keyflow.protocol.metadata.CompleteCheckpoint;
 import io.keyflow.protocol.metadata.CompletedCheckpoint;
 import java.util.ArrayList;
-import java.util.BitSet;
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -67,31 +65,63 @@ final class Manifests {
     return names.reversed();
   }
 
+  static List<CheckpointObject> listObjects(List<CheckpointAcknowledgement> acknowledgements) {
+    return acknowledgements.stream()
+        .filter(CheckpointAcknowledgement::hasObject)
+        .map(CheckpointAcknowledgement::getObject)
+        .toList();
+  }
+
+  /** See {@link BlockChains#appendObjects}. {@code base} must have no parent. */
+  static void appendObjects(
+      Manifest.Builder manifest,
+      Manifest base,
+      List<CheckpointObject> newObjects,
+      long deltaBaseId) {
+    Set<String> stages = new HashSet<>();
+    JobSchema.fromBytes(manifest.getJob().getSchema().toByteArray())
+        .stages()
+        .forEach(stage -> stages.add(stage.name()));
+    manifest.addAllObjects(
+        BlockChains.appendObjects(base.getObjectsList(), newObjects, deltaBaseId, stages));
+  }
+
   /**
-   * Returns {@code header} with the blocks of {@code base} that are still needed, and all that was
-   * acknowledged.
+   * Makes {@code manifest} the entry of the checkpoint log that follows {@code base}. It lists only
+   * the objects after its parent, which is the latest manifest that has none itself.
    */
-  static Manifest mergeAcknowledgements(
+  static void appendToLog(
+      Manifest.Builder manifest,
+      String baseName,
+      Manifest base,
+      CompletedCheckpoint snapshot,
+      List<CheckpointObject> newObjects) {
+    ParentManifest.Builder parent =
+        base.hasParent()
+            ? base.getParent().toBuilder()
+            : ParentManifest.newBuilder().setName(baseName).setCheckpointId(base.getCheckpointId());
+    if (snapshot.getLogged() && snapshot.getCheckpointId() >= parent.getCheckpointId()) {
+      parent
+          .setName(snapshot.getSnapshotManifestName())
+          .setCheckpointId(snapshot.getCheckpointId());
+    }
+    manifest.setParent(parent);
+    if (base.hasParent()) {
+      base.getObjectsList().stream()
+          .filter(object -> object.getCheckpointId() > parent.getCheckpointId())
+          .filter(object -> object.getStagesCount() > 0)
+          .map(BlockChains::removeOutput)
+          .forEach(manifest::addObjects);
+    }
+    manifest.addAllObjects(newObjects);
+  }
+
+  /** Returns {@code header} with all that was acknowledged, except the objects. */
+  static Manifest.Builder mergeAcknowledgements(
       Manifest header,
       Manifest base,
       List<CheckpointAcknowledgement> acknowledgements,
       String leaderFingerprint) {
-    List<CheckpointObject> newObjects =
-        acknowledgements.stream()
-            .filter(CheckpointAcknowledgement::hasObject)
-            .map(CheckpointAcknowledgement::getObject)
-            .toList();
-    Map<String, BitSet> supersededByStage = new HashMap<>();
-    JobSchema.fromBytes(header.getJob().getSchema().toByteArray())
-        .stages()
-        .forEach(stage -> supersededByStage.put(stage.name(), new BitSet()));
-    for (CheckpointObject object : newObjects) {
-      for (StageBlocks blocks : object.getStagesList()) {
-        supersededByStage
-            .computeIfAbsent(blocks.getStage(), _ -> new BitSet())
-            .or(KeyGroupSets.decode(blocks.getSelfContained()));
-      }
-    }
     // Until an upgrade has started, the workers can have sinks that the leader's job lacks.
     Map<String, String> sinkUris = new TreeMap<>(base.getSinkUrisMap());
     sinkUris
@@ -103,12 +133,6 @@ final class Manifests {
     sinkUris.putAll(header.getSinkUrisMap());
     return header.toBuilder()
         .putAllSinkUris(sinkUris)
-        .addAllObjects(
-            base.getObjectsList().stream()
-                .map(object -> removeSupersededBlocks(object, supersededByStage))
-                .filter(object -> object.getStagesCount() > 0)
-                .toList())
-        .addAllObjects(newObjects)
         .setInput(
             InputPositions.mergePositions(
                 header.getInput(),
@@ -119,8 +143,7 @@ final class Manifests {
             base.getRejectedRecordCount()
                 + acknowledgements.stream()
                     .mapToLong(CheckpointAcknowledgement::getRejectedRecordCount)
-                    .sum())
-        .build();
+                    .sum());
   }
 
   static String getName(Manifest manifest) {
@@ -156,24 +179,5 @@ final class Manifests {
                         .sum())
                 .putAllRecordCountsBySink(OutputQueries.countOutput(manifest))
                 .setRejectedRecordCount(manifest.getRejectedRecordCount()));
-  }
-
-  private static CheckpointObject removeSupersededBlocks(
-      CheckpointObject object, Map<String, BitSet> supersededByStage) {
-    CheckpointObject.Builder remaining = object.toBuilder().clearStages().clearOutputs();
-    for (StageBlocks blocks : object.getStagesList()) {
-      BitSet needed = KeyGroupSets.decode(blocks.getKeyGroups());
-      // A stage that an upgrade has removed needs none of its blocks.
-      needed.andNot(supersededByStage.getOrDefault(blocks.getStage(), needed));
-      if (!needed.isEmpty()) {
-        BitSet selfContained = KeyGroupSets.decode(blocks.getSelfContained());
-        selfContained.and(needed);
-        remaining.addStages(
-            blocks.toBuilder()
-                .setKeyGroups(KeyGroupSets.encode(needed))
-                .setSelfContained(KeyGroupSets.encode(selfContained)));
-      }
-    }
-    return remaining.build();
   }
 }

@@ -3,6 +3,7 @@ package io.keyflow.coordinator.checkpoint;
 import io.keyflow.api.connector.CheckpointStore;
 import io.keyflow.checkpoint.ManifestStore;
 import io.keyflow.checkpoint.ObjectNames;
+import io.keyflow.protocol.manifest.Manifest;
 import io.keyflow.protocol.metadata.CompletedCheckpoint;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -10,6 +11,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Stream;
 
@@ -22,8 +24,10 @@ final class UnreferencedObjectFinder {
   /** The page size of Amazon S3's listings. */
   private static final int OBJECTS_PER_REQUEST = 1000;
 
+  private record References(List<String> objectNames, Optional<String> parentName) {}
+
   private final CheckpointStore store;
-  private final Map<String, List<String>> objectNamesByManifest = new HashMap<>();
+  private final Map<String, References> referencesByManifest = new HashMap<>();
   private Set<String> previouslyReferenced = Set.of();
   private int remainingCallCountWithoutListing;
 
@@ -33,27 +37,32 @@ final class UnreferencedObjectFinder {
 
   /**
    * Returns the cluster's objects that are older than the latest of {@code retained} and that none
-   * of them references. No later checkpoint can reference these, so the result stays valid after
-   * the leader is deposed.
+   * of them references, except those of the pending snapshot. No later checkpoint can reference
+   * these, so the result stays valid after the leader is deposed.
    *
    * @throws IOException if any retained manifest is unreadable, because its references are then
    *     unknown
    */
-  List<String> findUnreferencedObjects(String clusterId, List<CompletedCheckpoint> retained)
+  List<String> findUnreferencedObjects(
+      String clusterId, List<CompletedCheckpoint> retained, long pendingSnapshotId)
       throws IOException {
     Set<String> referenced = new HashSet<>();
     for (CompletedCheckpoint checkpoint : retained) {
-      referenced.add(checkpoint.getManifestName());
-      referenced.addAll(getObjectNames(checkpoint.getManifestName()));
+      addReferences(checkpoint.getManifestName(), referenced);
+      if (!checkpoint.getSnapshotManifestName().isEmpty()) {
+        addReferences(checkpoint.getSnapshotManifestName(), referenced);
+      }
     }
-    objectNamesByManifest.keySet().retainAll(referenced);
+    referencesByManifest.keySet().retainAll(referenced);
     long latestId =
         retained.stream().mapToLong(CompletedCheckpoint::getCheckpointId).max().orElse(0);
     return listCandidates(clusterId, referenced)
+        .filter(name -> !referenced.contains(name))
         .filter(
-            name ->
-                !referenced.contains(name)
-                    && ObjectNames.parseCheckpointId(clusterId, name).orElse(latestId) < latestId)
+            name -> {
+              long id = ObjectNames.parseCheckpointId(clusterId, name).orElse(latestId);
+              return id < latestId && (pendingSnapshotId == 0 || id != pendingSnapshotId);
+            })
         .sorted()
         .toList();
   }
@@ -103,17 +112,23 @@ final class UnreferencedObjectFinder {
     return candidates;
   }
 
-  private List<String> getObjectNames(String manifestName) throws IOException {
-    List<String> names = objectNamesByManifest.get(manifestName);
-    if (names == null) {
-      // Consecutive manifests share most names, and a sink outage retains many of them.
-      names =
-          new ManifestStore(store)
-              .readManifest(manifestName).getObjectsList().stream()
-                  .map(object -> object.getName().intern())
-                  .toList();
-      objectNamesByManifest.put(manifestName, names);
+  private void addReferences(String manifestName, Set<String> referenced) throws IOException {
+    if (!referenced.add(manifestName)) {
+      return;
     }
-    return names;
+    References references = referencesByManifest.get(manifestName);
+    if (references == null) {
+      Manifest manifest = new ManifestStore(store).readStoredManifest(manifestName);
+      // Consecutive manifests share most names, and a sink outage retains many of them.
+      references =
+          new References(
+              manifest.getObjectsList().stream().map(object -> object.getName().intern()).toList(),
+              Optional.of(manifest.getParent().getName()).filter(_ -> manifest.hasParent()));
+      referencesByManifest.put(manifestName, references);
+    }
+    referenced.addAll(references.objectNames());
+    if (references.parentName().isPresent()) {
+      addReferences(references.parentName().get(), referenced);
+    }
   }
 }

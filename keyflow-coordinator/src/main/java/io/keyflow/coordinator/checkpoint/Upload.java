@@ -3,12 +3,14 @@ package io.keyflow.coordinator.checkpoint;
 import io.keyflow.coordinator.membership.WorkerSession;
 import io.keyflow.coordinator.status.CheckpointStatus;
 import io.keyflow.protocol.control.CheckpointAcknowledgement;
+import io.keyflow.protocol.control.LogRoute;
 import io.keyflow.protocol.id.AttemptId;
 import io.keyflow.protocol.id.CheckpointId;
 import io.keyflow.protocol.manifest.Manifest;
 import io.keyflow.protocol.metadata.CompletedCheckpoint;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
@@ -18,8 +20,8 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The second stage of a barrier: the workers write their snapshots to the store (C2). They start
- * before the first stage has ended. Confined to the control thread.
+ * The second stage of a barrier: the workers write a snapshot or an entry of the checkpoint log to
+ * the store (C2). They start before the first stage has ended. Confined to the control thread.
  */
 final class Upload {
   /** ENOSPC and EDQUOT, for which Java has no exception type, and the errors of S3 servers. */
@@ -30,9 +32,12 @@ final class Upload {
   private final long startNanos;
   private final CompletableFuture<CompletedCheckpoint> result;
   private final boolean isAdopted;
+  private final boolean isLogged;
   private final Acknowledgements<CheckpointAcknowledgement> objects;
   private final Map<WorkerSession, String> declines = new LinkedHashMap<>();
   private final Map<WorkerSession, Long> progressNanosByWorker = new HashMap<>();
+  private Map<WorkerSession, LogRoute> routes = Map.of();
+  private boolean hasReplacedWorkers;
   private long alignedNanos;
   private long progressNanos;
   private CheckpointStatus.@Nullable SlowestWorker slowestWorker;
@@ -42,7 +47,9 @@ final class Upload {
       long startNanos,
       Set<WorkerSession> participants,
       CompletableFuture<CompletedCheckpoint> result,
-      boolean isAdopted) {
+      boolean isAdopted,
+      boolean isLogged) {
+    this.isLogged = isLogged;
     this.header = header;
     this.startNanos = startNanos;
     this.alignedNanos = startNanos;
@@ -63,6 +70,41 @@ final class Upload {
   /** Returns whether an earlier leader has triggered the barrier. */
   boolean isAdopted() {
     return isAdopted;
+  }
+
+  /** Returns whether this is an entry of the checkpoint log. */
+  boolean isLogged() {
+    return isLogged;
+  }
+
+  /** Empty unless this leader has routed an entry of the checkpoint log. */
+  Map<WorkerSession, LogRoute> getRoutes() {
+    return routes;
+  }
+
+  void setRoutes(Map<WorkerSession, LogRoute> newRoutes) {
+    routes = newRoutes;
+  }
+
+  /** Returns whether the worker is to write an object. */
+  boolean isWriter(WorkerSession worker) {
+    return !routes.getOrDefault(worker, LogRoute.getDefaultInstance()).hasWriter();
+  }
+
+  /** Returns whether the upload is aborted only so that the next can take other routes (D4). */
+  boolean hasReplacedWorkers() {
+    return hasReplacedWorkers;
+  }
+
+  void recordReplacement() {
+    hasReplacedWorkers = true;
+  }
+
+  /** Returns the workers that have declined, or have not answered. */
+  Set<WorkerSession> listFailedWorkers() {
+    Set<WorkerSession> failed = new LinkedHashSet<>(declines.keySet());
+    failed.addAll(objects.getMissingWorkers());
+    return failed;
   }
 
   Manifest getHeader() {
@@ -173,6 +215,7 @@ final class Upload {
         durationMillis,
         0,
         0,
+        false,
         null,
         null,
         failure);

@@ -40,7 +40,7 @@ final class UploadCheck {
             .filter(object -> object.getCheckpointId() == manifest.getCheckpointId())
             .map(object -> new ObjectInfo(object.getName(), object.getSizeBytes()))
             .toList();
-    if (uploads.size() < manifest.getObjectsCount() || uploads.isEmpty()) {
+    if (manifest.hasParent() || uploads.size() < manifest.getObjectsCount() || uploads.isEmpty()) {
       // The leader itself can have lost the store with the earlier objects.
       var _ = store.getObjectSize(previousManifestName);
     }

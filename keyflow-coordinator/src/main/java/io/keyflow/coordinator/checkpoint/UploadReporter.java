@@ -24,11 +24,12 @@ import org.jspecify.annotations.Nullable;
  */
 final class UploadReporter {
   /** An upload without progress, or a store without an owner, for this long is stalled. */
-  private static final Duration STALL_THRESHOLD = Duration.ofSeconds(10);
+  static final Duration STALL_THRESHOLD = Duration.ofSeconds(10);
 
   private final LeaderContext context;
   private final BarrierSchedule schedule;
   private final CheckpointHistory history;
+  private final UploadTimeout timeout;
   private final Supplier<Optional<Upload>> currentUpload;
   private final FailingWorkerTracker failingWorkers = new FailingWorkerTracker();
   private @Nullable CompletableFuture<CompletedCheckpoint> request;
@@ -40,10 +41,12 @@ final class UploadReporter {
       LeaderContext context,
       BarrierSchedule schedule,
       CheckpointHistory history,
+      UploadTimeout timeout,
       Supplier<Optional<Upload>> currentUpload) {
     this.context = context;
     this.schedule = schedule;
     this.history = history;
+    this.timeout = timeout;
     this.currentUpload = currentUpload;
     lastStoreOwnershipNanos = context.getNowNanos();
   }
@@ -57,23 +60,15 @@ final class UploadReporter {
     return request;
   }
 
-  /**
-   * Returns the only worker that failed the last upload, if it also failed the one before or delays
-   * the next without progress.
-   */
   Optional<WorkerSession> findRepeatedlyFailingWorker() {
-    Upload upload = currentUpload.get().orElse(null);
-    long sinceNanos = context.getNowNanos() - STALL_THRESHOLD.toNanos();
-    return failingWorkers
-        .findRepeatedlyFailingWorker(context.getAttemptNumber(), upload)
-        .filter(worker -> upload == null || !upload.isProgressingSince(worker, sinceNanos));
+    return failingWorkers.findRepeatedlyFailingWorker(context, currentUpload.get().orElse(null));
   }
 
   /** Returns whether an upload from {@code firstId} on has been aborted, or uploads are stalled. */
   boolean isFailingSince(CheckpointId firstId) {
     return !firstId.isAfter(lastAbortedId)
         || context.getLoop().hasElapsed(lastStoreOwnershipNanos, STALL_THRESHOLD)
-        || currentUpload.get().filter(this::isStalled).isPresent();
+        || currentUpload.get().filter(upload -> isStalled(context, upload)).isPresent();
   }
 
   /** Returns the recent checkpoints that were uploaded, oldest first. */
@@ -104,20 +99,23 @@ final class UploadReporter {
 
   void collectWaitReasons(List<WaitReason> reasons) {
     if (schedule.getUploadFailureCount() > 0) {
-      reasons.add(
-          new WaitReason(
-              WaitReason.Code.CHECKPOINT_FAILING,
-              "%s (consecutive failures: %d)"
-                  .formatted(lastFailure, schedule.getUploadFailureCount())));
+      reasons.add(describeFailures(lastFailure, schedule.getUploadFailureCount()));
     }
     currentUpload
         .get()
-        .filter(upload -> isStalled(upload) || schedule.isOverdue(upload))
-        .ifPresent(upload -> reasons.add(describeDelay(upload)));
+        .flatMap(upload -> describeDelay(context, timeout, upload, "Checkpoint"))
+        .ifPresent(reasons::add);
+  }
+
+  static WaitReason describeFailures(String lastFailure, int failureCount) {
+    return new WaitReason(
+        WaitReason.Code.CHECKPOINT_FAILING,
+        "%s (consecutive failures: %d)".formatted(lastFailure, failureCount));
   }
 
   void recordDurable(Upload upload, CompletedCheckpoint checkpoint) {
-    schedule.recordDurable(upload);
+    schedule.recordDurable();
+    timeout.recordCompletion(upload);
     failingWorkers.recordCompletion();
     history.recordDurable(upload.createDurableStatus(checkpoint));
     upload.getResult().complete(checkpoint);
@@ -127,11 +125,15 @@ final class UploadReporter {
     lastFailure = "Checkpoint %d was aborted because %s".formatted(upload.getId().value(), cause);
     lastAbortedId = upload.getId();
     schedule.recordFailure(upload);
-    failingWorkers.recordFailure(upload);
+    if (!upload.hasReplacedWorkers()) {
+      failingWorkers.recordFailure(upload);
+    }
     history.recordAborted(createStatus(upload, cause));
     CompletableFuture<CompletedCheckpoint> result = upload.getResult();
-    if (upload.getId().value() < context.getMetadata().getHandoff().getCheckpointId()) {
-      // A handoff has superseded it. A later checkpoint satisfies the same request.
+    if (upload.hasReplacedWorkers()
+        || upload.getId().value() < context.getMetadata().getHandoff().getCheckpointId()) {
+      // Other writers or a handoff have superseded it. A later checkpoint satisfies the same
+      // request.
       var _ =
           requestCheckpoint()
               .handle(
@@ -145,22 +147,32 @@ final class UploadReporter {
     }
   }
 
-  private WaitReason describeDelay(Upload upload) {
+  /** Describes an upload that is stalled or overdue. {@code subject} precedes its ID. */
+  static Optional<WaitReason> describeDelay(
+      LeaderContext context, UploadTimeout timeout, Upload upload, String subject) {
+    if (!isStalled(context, upload) && !timeout.isOverdue(upload)) {
+      return Optional.empty();
+    }
     Acknowledgements<CheckpointAcknowledgement> objects = upload.getObjects();
-    return new WaitReason(
-        WaitReason.Code.CHECKPOINT_DELAYED,
-        objects.getMissingWorkers().stream().map(WorkerSession::getName).findFirst().orElse(null),
-        "Checkpoint %d has run for %d ms, last made progress %d ms ago and waits for %s."
-            .formatted(
-                upload.getId().value(),
-                context.getMillisSince(upload.getStartNanos()),
-                context.getMillisSince(upload.getProgressNanos()),
-                objects.haveAllAnswered()
-                    ? "its manifest to be written"
-                    : objects.describeMissingWorkers()));
+    return Optional.of(
+        new WaitReason(
+            WaitReason.Code.CHECKPOINT_DELAYED,
+            objects.getMissingWorkers().stream()
+                .map(WorkerSession::getName)
+                .findFirst()
+                .orElse(null),
+            "%s %d has run for %d ms, last made progress %d ms ago and waits for %s."
+                .formatted(
+                    subject,
+                    upload.getId().value(),
+                    context.getMillisSince(upload.getStartNanos()),
+                    context.getMillisSince(upload.getProgressNanos()),
+                    objects.haveAllAnswered()
+                        ? "its manifest to be written"
+                        : objects.describeMissingWorkers())));
   }
 
-  private boolean isStalled(Upload upload) {
+  private static boolean isStalled(LeaderContext context, Upload upload) {
     return context.getLoop().hasElapsed(upload.getProgressNanos(), STALL_THRESHOLD);
   }
 

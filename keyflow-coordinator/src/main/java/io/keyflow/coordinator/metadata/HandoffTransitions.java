@@ -53,6 +53,8 @@ record HandoffTransitions(ClusterMetadata current, ClusterMetadata.Builder next)
         .setPhase(Handoff.Phase.PHASE_COMMITTED)
         .setCheckpointId(command.getCheckpointId())
         .setOnlyReplicated(command.getOnlyReplicated())
+        .setLogged(command.getLogged())
+        .setSnapshotBaseId(MetadataQueries.getLatestSnapshotId(current).value())
         .setBaseCheckpointId(MetadataQueries.getDurableCheckpointId(current).value());
     return true;
   }

@@ -49,6 +49,38 @@ public final class MetadataQueries {
         .build();
   }
 
+  /** Returns whether the checkpoint is a snapshot, or an entry whose snapshot has completed. */
+  public static boolean hasSnapshot(CompletedCheckpoint checkpoint) {
+    return !checkpoint.getLogged() || !checkpoint.getSnapshotManifestName().isEmpty();
+  }
+
+  /** Returns the number of durable checkpoints after the latest snapshot. */
+  public static int getLogLength(ClusterMetadata metadata) {
+    return (int)
+        metadata.getCheckpointsList().reversed().stream()
+            .takeWhile(checkpoint -> !hasSnapshot(checkpoint))
+            .count();
+  }
+
+  /** Returns the latest checkpoint that has a snapshot. Checkpoint 0 must have committed. */
+  public static CompletedCheckpoint getLatestSnapshot(ClusterMetadata metadata) {
+    return metadata.getCheckpoints(metadata.getCheckpointsCount() - 1 - getLogLength(metadata));
+  }
+
+  public static CheckpointId getLatestSnapshotId(ClusterMetadata metadata) {
+    return metadata.getCheckpointsCount() == 0
+        ? CheckpointId.NONE
+        : new CheckpointId(getLatestSnapshot(metadata).getCheckpointId());
+  }
+
+  public static Optional<CompletedCheckpoint> findCheckpoint(
+      ClusterMetadata metadata, long checkpointId) {
+    return metadata.getCheckpointsList().reversed().stream()
+        .takeWhile(checkpoint -> checkpoint.getCheckpointId() >= checkpointId)
+        .filter(checkpoint -> checkpoint.getCheckpointId() == checkpointId)
+        .findFirst();
+  }
+
   /** Returns whether there is a replicated checkpoint, and no later durable one. */
   public static boolean isReplicatedCheckpointLatest(ClusterMetadata metadata) {
     return metadata.hasReplicatedCheckpoint()

@@ -7,6 +7,7 @@ import io.keyflow.protocol.metadata.AddSplits;
 import io.keyflow.protocol.metadata.AllocateCheckpoint;
 import io.keyflow.protocol.metadata.ClusterMetadata;
 import io.keyflow.protocol.metadata.CompleteCheckpoint;
+import io.keyflow.protocol.metadata.CompleteSnapshot;
 import io.keyflow.protocol.metadata.CompletedCheckpoint;
 import io.keyflow.protocol.metadata.DiscardCheckpoints;
 import io.keyflow.protocol.metadata.InitializeCluster;
@@ -53,6 +54,7 @@ final class MetadataTransitions {
       case INITIALIZE_CLUSTER -> initializeCluster(command.getInitializeCluster());
       case ALLOCATE_CHECKPOINT -> allocateCheckpoint(command.getAllocateCheckpoint());
       case COMPLETE_CHECKPOINT -> completeCheckpoint(command.getCompleteCheckpoint());
+      case COMPLETE_SNAPSHOT -> completeSnapshot(command.getCompleteSnapshot());
       case CANCEL_CHECKPOINT -> cancelCheckpoint(command.getCancelCheckpoint());
       case COMPLETE_REPLICATION ->
           new ReplicationTransitions(current, next)
@@ -111,8 +113,12 @@ final class MetadataTransitions {
       next.setPendingCheckpointId(command.getCheckpointId())
           .setLastUploadCheckpointId(command.getCheckpointId())
           .setPendingCheckpointTimeMillis(command.getTimeMillis())
+          .setPendingCheckpointLogged(command.getLogged())
           .clearPendingCheckpointAttempt()
           .clearReservedCheckpointId();
+      if (command.getStartsSnapshot() || !command.getLogged()) {
+        next.setPendingSnapshotId(command.getLogged() ? command.getCheckpointId() : 0);
+      }
     }
     return true;
   }
@@ -161,6 +167,21 @@ final class MetadataTransitions {
     return true;
   }
 
+  private boolean completeSnapshot(CompleteSnapshot command) {
+    Optional<CompletedCheckpoint> entry =
+        MetadataQueries.findCheckpoint(current, command.getCheckpointId());
+    if (command.getCheckpointId() != current.getPendingSnapshotId() || entry.isEmpty()) {
+      return false;
+    }
+    next.clearPendingSnapshotId()
+        .setCheckpoints(
+            current.getCheckpointsList().lastIndexOf(entry.get()),
+            entry.get().toBuilder()
+                .setSnapshotManifestName(command.getManifestName())
+                .setSnapshotSizeBytes(command.getSizeBytes()));
+    return true;
+  }
+
   private InputPosition getReplacedInput(CompleteCheckpoint command) {
     if (command.getReplacedOffsetsCount() != command.getInput().getSplitsCount()) {
       return current.getInput();
@@ -186,7 +207,8 @@ final class MetadataTransitions {
 
   private boolean discardCheckpoints(DiscardCheckpoints command) {
     Set<Long> discardedIds = new HashSet<>(command.getCheckpointIdsList());
-    discardedIds.remove(MetadataQueries.getDurableCheckpointId(current).value());
+    long snapshotId = MetadataQueries.getLatestSnapshotId(current).value();
+    discardedIds.removeIf(checkpointId -> checkpointId >= snapshotId);
     next.clearCheckpoints();
     for (CompletedCheckpoint checkpoint : current.getCheckpointsList()) {
       if (!discardedIds.contains(checkpoint.getCheckpointId())

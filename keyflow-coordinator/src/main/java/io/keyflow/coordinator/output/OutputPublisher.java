@@ -140,7 +140,8 @@ public final class OutputPublisher implements LeaderService {
         .callBlocking(
             () ->
                 OutputQueries.countOutput(
-                    new ManifestStore(context.store()).readManifest(checkpoint.getManifestName())),
+                    new ManifestStore(context.store())
+                        .readStoredManifest(checkpoint.getManifestName())),
             context.controlExecutor(),
             counts -> {
               var _ =

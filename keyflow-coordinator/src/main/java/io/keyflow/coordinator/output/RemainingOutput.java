@@ -43,7 +43,7 @@ public final class RemainingOutput {
   public void publishOutput(Manifest last) throws IOException {
     Map<String, Long> publishedIdsBySink = objects.readCoveredCheckpointIds(last.getClusterId());
     for (String name : listUnpublishedManifests(last)) {
-      publishCheckpoint(manifests.readManifest(name), last, publishedIdsBySink);
+      publishCheckpoint(manifests.readStoredManifest(name), last, publishedIdsBySink);
     }
     publishCheckpoint(last, last, publishedIdsBySink);
   }
@@ -55,7 +55,7 @@ public final class RemainingOutput {
     Deque<String> unreadNames = new ArrayDeque<>(seenNames);
     for (String name = unreadNames.poll(); name != null; name = unreadNames.poll()) {
       try {
-        Manifest manifest = manifests.readManifest(name);
+        Manifest manifest = manifests.readStoredManifest(name);
         namesById.put(manifest.getCheckpointId(), name);
         manifest.getUnpublishedManifestNamesList().stream()
             .filter(seenNames::add)

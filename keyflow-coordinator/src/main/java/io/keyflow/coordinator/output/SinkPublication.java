@@ -56,7 +56,8 @@ final class SinkPublication {
       CoordinatorOperations operations,
       Executor controlExecutor) {}
 
-  private record Opening(Manifest manifest, boolean isNewPublisher) {}
+  private record Opening(
+      Manifest manifest, boolean isNewPublisher, CompletableFuture<?> prefetch) {}
 
   private final Context context;
   private final String sinkName;
@@ -96,8 +97,12 @@ final class SinkPublication {
           next,
           () -> {
             Manifest manifest =
-                new ManifestStore(context.store()).readManifest(next.getManifestName());
-            return new Opening(manifest, writer.openPublisher(manifest));
+                new ManifestStore(context.store()).readStoredManifest(next.getManifestName());
+            boolean isNewPublisher = writer.openPublisher(manifest);
+            return new Opening(
+                manifest,
+                isNewPublisher,
+                writer.prefetchOutput(manifest, context.environment().getBlockingExecutor()));
           },
           opening -> confirmPublisher(next, opening));
     }
@@ -115,7 +120,7 @@ final class SinkPublication {
 
   private void confirmPublisher(CompletedCheckpoint checkpoint, Opening opening) {
     if (!opening.isNewPublisher()) {
-      preparePublication(checkpoint, opening.manifest());
+      preparePublication(checkpoint, opening);
       return;
     }
     long epoch = getSinkState().getPublisherEpoch() + 1;
@@ -123,10 +128,11 @@ final class SinkPublication {
     commitCommand(
         OutputCommand.newBuilder().setPublisherEpoch(epoch),
         sink -> sink.getPublisherEpoch() >= epoch,
-        () -> preparePublication(checkpoint, opening.manifest()));
+        () -> preparePublication(checkpoint, opening));
   }
 
-  private void preparePublication(CompletedCheckpoint checkpoint, Manifest manifest) {
+  private void preparePublication(CompletedCheckpoint checkpoint, Opening opening) {
+    Manifest manifest = opening.manifest();
     long checkpointId = checkpoint.getCheckpointId();
     long startedId = getSinkState().getStartedCheckpointId();
     // Release 0.2.0 logged no start, but it logged the epoch of each publisher before using it.
@@ -145,7 +151,14 @@ final class SinkPublication {
             commitCommand(
                 OutputCommand.newBuilder().setStartedCheckpointId(checkpointId),
                 sink -> sink.getStartedCheckpointId() >= checkpointId,
-                () -> publishOutput(checkpoint, manifest));
+                () -> {
+                  var _ =
+                      opening
+                          .prefetch()
+                          .whenCompleteAsync(
+                              (_, _) -> publishOutput(checkpoint, manifest),
+                              context.controlExecutor());
+                });
           }
         });
   }

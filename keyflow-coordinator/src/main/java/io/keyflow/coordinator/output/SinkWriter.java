@@ -26,6 +26,8 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -51,6 +53,7 @@ final class SinkWriter implements AutoCloseable {
   private final SinkResolver resolver;
   private final String sinkName;
   private @Nullable OpenPublisher current;
+  private @Nullable CheckpointReader reader;
 
   SinkWriter(CheckpointStore store, SinkResolver resolver, String sinkName) {
     this.store = store;
@@ -73,6 +76,12 @@ final class SinkWriter implements AutoCloseable {
                 .createPublisher(destination.clusterId(), destination.outputName()));
     current.publisher().fenceEarlierPublishers();
     return true;
+  }
+
+  /** Starts to read the output that the open publisher gets next. Does not block. */
+  CompletableFuture<?> prefetchOutput(Manifest manifest, Executor executor) {
+    reader = new CheckpointReader(store, manifest);
+    return reader.prefetchOutput(requireNonNull(current).destination().outputName(), executor);
   }
 
   /**
@@ -134,7 +143,9 @@ final class SinkWriter implements AutoCloseable {
         sinkName.equals(OutputRecords.REJECTED_SINK)
             ? new SplitIdentities(manifest.getInput())
             : null;
-    new CheckpointReader(store, manifest)
+    (reader != null && reader.getManifest().equals(manifest)
+            ? reader
+            : new CheckpointReader(store, manifest))
         .readOutput(
             requireNonNull(current).destination().outputName(),
             (SinkBatch.WholeRecordConsumer)

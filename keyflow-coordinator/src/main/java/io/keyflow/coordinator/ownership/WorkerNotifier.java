@@ -122,6 +122,9 @@ public final class WorkerNotifier implements LeaderComponent {
             .setDurableCheckpointId(
                 Math.max(0, MetadataQueries.getDurableCheckpointId(metadata).value()))
             .setReplicatedCheckpointId(metadata.getReplicatedCheckpoint().getCheckpointId())
+            .setSnapshotCheckpointId(
+                Math.max(0, MetadataQueries.getLatestSnapshotId(metadata).value()))
+            .setLogEnabled(context.getConfig().checkpoint().isLogEnabled())
             .setRegistry(metadata.getRegistry())
             .setRestored(isRestored)
             .setRestoringWorkerCount(restoringWorkerCount)

@@ -5,7 +5,9 @@ import org.jspecify.annotations.Nullable;
 /**
  * One checkpoint of the recent history.
  *
- * @param sizeBytes written for this checkpoint
+ * @param sizeBytes written for this checkpoint, with its snapshot
+ * @param snapshot whether a snapshot at this checkpoint has completed. Otherwise it is only an
+ *     entry of the checkpoint log
  * @param manifestName set if the checkpoint completed
  * @param slowestWorker the last worker to acknowledge; null if an earlier leader took the
  *     checkpoint
@@ -19,6 +21,7 @@ public record CheckpointStatus(
     long durationMs,
     long sizeBytes,
     long stateBytes,
+    boolean snapshot,
     @Nullable String manifestName,
     @Nullable SlowestWorker slowestWorker,
     @Nullable String failure) {

@@ -41,7 +41,8 @@ class UnreferencedObjectFinderTest {
                 CompletedCheckpoint.newBuilder()
                     .setCheckpointId(checkpointId)
                     .setManifestName(getManifestName(checkpointId))
-                    .build()));
+                    .build()),
+            0);
     for (String name : names) {
       store.deleteObject(name);
     }

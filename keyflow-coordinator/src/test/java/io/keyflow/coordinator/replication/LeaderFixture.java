@@ -67,6 +67,9 @@ final class LeaderFixture implements ReplicatedLog, CoordinatorGroup, LeaderServ
             Map.of(
                 "checkpoint.backups",
                 "true",
+                // Scripts of the checkpoint log enable it.
+                "checkpoint.save-interval",
+                "24h",
                 "recovery.initial-worker-count",
                 Integer.toString(workerCount)));
     values.putAll(settings);

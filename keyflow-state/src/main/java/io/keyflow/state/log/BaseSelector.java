@@ -21,7 +21,10 @@ final class BaseSelector {
 
   /** {@code isLogged} tells whether the barrier is also an entry of the checkpoint log. */
   static Set<CheckpointChain> selectNewBases(
-      List<CheckpointChain> chains, DeltaInterval interval, SnapshotIds snapshots, boolean isLogged) {
+      List<CheckpointChain> chains,
+      DeltaInterval interval,
+      SnapshotIds snapshots,
+      boolean isLogged) {
     var selected = new HashSet<CheckpointChain>();
     var candidates = new ArrayList<CheckpointChain>();
     long changedBytes = 0;

@@ -1,4 +1,5 @@
 package io.keyflow.state.log;
+
 import java.util.List;
 
 /**

@@ -1,5 +1,4 @@
 package io.keyflow.state.log;
-import java.util.ArrayList;
 
 import static java.util.Objects.requireNonNull;
 
@@ -9,21 +8,19 @@ import io.keyflow.state.memory.Memory;
 import io.keyflow.state.table.ChangedEntries;
 import io.keyflow.state.table.KeyGroup;
 import io.keyflow.state.table.Prefetcher;
+import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The checkpoint history of one key group in one store: since when the store has it, its stored
- * blocks, its block in the snapshot that has no known outcome yet, and the changes since
- * the last barrier that its entries no longer show.
+ * blocks, its block in the snapshot that has no known outcome yet, and the changes since the last
+ * barrier that its entries no longer show.
  *
  * <p>Thread ownership: the store's writer.
  */
 final class CheckpointChain {
-  /**
-   * A base is replaced after 1 to 2 times this many snapshots, so that old objects can
-   * expire.
-   */
+  /** A base is replaced after 1 to 2 times this many snapshots, so that old objects can expire. */
   static final int MIN_FORCED_BASE_AGE = 32;
 
   /** Neighboring key groups share a forced age, so that their blocks stay in one ranged read. */
@@ -249,8 +246,6 @@ final class CheckpointChain {
       pending = null;
     }
   }
-
-  
 
   /** Continues from {@code checkpointId}, to which the key group has been rolled back. */
   void resetTo(long checkpointId) {

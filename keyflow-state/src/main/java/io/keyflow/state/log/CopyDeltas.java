@@ -1,8 +1,10 @@
 package io.keyflow.state.log;
+
 import java.util.ArrayDeque;
 
 /**
- * Refers to the latest deltas of one backup copy, for as long as a {@link DeltaRecorder} keeps them.
+ * Refers to the latest deltas of one backup copy, for as long as a {@link DeltaRecorder} keeps
+ * them.
  *
  * <p>Thread ownership: that of the copy.
  */

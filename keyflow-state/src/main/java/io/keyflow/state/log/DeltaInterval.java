@@ -1,4 +1,5 @@
 package io.keyflow.state.log;
+
 import java.util.List;
 import java.util.stream.Stream;
 
@@ -34,7 +35,8 @@ final class DeltaInterval {
     List<BlockRun> chainRuns =
         Stream.concat(
                 chain.getInheritedRuns().stream(),
-                runs.stream().filter(run -> run.getCheckpointId() > chain.getAdoptionCheckpointId()))
+                runs.stream()
+                    .filter(run -> run.getCheckpointId() > chain.getAdoptionCheckpointId()))
             .filter(run -> run.getCheckpointId() > baseCheckpointId)
             .toList();
     return BlockPlan.planDelta(

@@ -1,12 +1,13 @@
 package io.keyflow.state.log;
+
+import io.keyflow.state.memory.Memory;
+import io.keyflow.state.table.KeyGroup;
+import java.io.IOException;
+import java.io.InputStream;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.function.Consumer;
-import java.io.IOException;
-import java.io.InputStream;
 import java.util.stream.IntStream;
-import io.keyflow.state.table.KeyGroup;
-import io.keyflow.state.memory.Memory;
 
 /**
  * Keeps the deltas that the backup copies of one stage have applied, until a durable checkpoint has

@@ -15,7 +15,8 @@ final class GatheredBlock implements SnapshotBlock {
   private final int sizeBytes;
 
   /** {@code recordBytes} is the size of the key group's records in all runs. */
-  GatheredBlock(BlockHeader header, List<BlockRun> earlierRuns, BlockRun lastRun, long recordBytes) {
+  GatheredBlock(
+      BlockHeader header, List<BlockRun> earlierRuns, BlockRun lastRun, long recordBytes) {
     this.header = header;
     this.earlierRuns = earlierRuns;
     this.lastRun = lastRun;

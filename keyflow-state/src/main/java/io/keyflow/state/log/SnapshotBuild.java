@@ -1,7 +1,4 @@
 package io.keyflow.state.log;
-import java.util.LinkedHashSet;
-import org.jspecify.annotations.Nullable;
-import java.util.Set;
 
 import io.keyflow.state.BarrierSnapshot;
 import io.keyflow.state.SnapshotBlock;
@@ -9,7 +6,10 @@ import io.keyflow.state.SnapshotRequest;
 import io.keyflow.state.table.ChangedEntries;
 import io.keyflow.state.table.Prefetcher;
 import java.util.ArrayList;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The snapshot of one barrier while its key groups are encoded. All deltas go to one run and all

@@ -3,9 +3,9 @@ package io.keyflow.state.log;
 import java.util.TreeSet;
 
 /**
- * The latest snapshots that one store knows of. Other checkpoints share their ID
- * sequence, so the age of a block is a count of these and not a difference of IDs. After a restore,
- * only those that hold a base of a restored key group are known.
+ * The latest snapshots that one store knows of. Other checkpoints share their ID sequence, so the
+ * age of a block is a count of these and not a difference of IDs. After a restore, only those that
+ * hold a base of a restored key group are known.
  *
  * <p>Thread ownership: the store's writer.
  */

@@ -1,5 +1,4 @@
 package io.keyflow.state.log;
-import java.util.function.Function;
 
 import static java.util.Objects.requireNonNull;
 
@@ -15,6 +14,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,8 +22,8 @@ import org.jspecify.annotations.Nullable;
  * built in short steps between batches of events.
  *
  * <p>Invariant (K3): a logged delta holds the key group's deltas of every barrier since the durable
- * checkpoint, and a stored one those since the latest snapshot. If one of them is missing, the block
- * is self-contained, or the snapshot leaves the key group's blocks in the checkpoint log.
+ * checkpoint, and a stored one those since the latest snapshot. If one of them is missing, the
+ * block is self-contained, or the snapshot leaves the key group's blocks in the checkpoint log.
  *
  * <p>Thread ownership: the store's writer, which finishes or discards a snapshot before it starts
  * another or rolls back.
@@ -57,7 +57,8 @@ public final class Snapshotter {
 
   /** See {@link io.keyflow.state.StateStatistics#unstoredBytes}. */
   public long estimateUnstoredBytes() {
-    long storedCheckpointId = pendingSnapshot == null ? snapshots.getLatestId() : pendingSnapshot.checkpointId();
+    long storedCheckpointId =
+        pendingSnapshot == null ? snapshots.getLatestId() : pendingSnapshot.checkpointId();
     long sizeBytes = history.sumBytesAfter(storedCheckpointId);
     for (CheckpointChain chain : chainsByKeyGroup) {
       if (chain != null && chain.isIncompleteAfter(storedCheckpointId) && !chain.isRetired()) {
@@ -74,13 +75,19 @@ public final class Snapshotter {
    * @param isConverted whether its stored blocks have another layout
    */
   public void addKeyGroup(
-      KeyGroup group, ChainSummary summary, CopyDeltas deltas, boolean isConverted, long checkpointId) {
+      KeyGroup group,
+      ChainSummary summary,
+      CopyDeltas deltas,
+      boolean isConverted,
+      long checkpointId) {
     if (group.getId() >= chainsByKeyGroup.length) {
       chainsByKeyGroup =
           Arrays.copyOf(chainsByKeyGroup, 2 * Integer.highestOneBit(group.getId() | 1));
     }
-    boolean isRestored = checkpointId == durableCheckpointId && !summary.equals(ChainSummary.UNUSABLE);
-    var chain = new CheckpointChain(group, isRestored ? summary : ChainSummary.UNUSABLE, checkpointId);
+    boolean isRestored =
+        checkpointId == durableCheckpointId && !summary.equals(ChainSummary.UNUSABLE);
+    var chain =
+        new CheckpointChain(group, isRestored ? summary : ChainSummary.UNUSABLE, checkpointId);
     chainsByKeyGroup[group.getId()] = chain;
     if (isRestored) {
       chain.markStoredAt(checkpointId);
@@ -276,8 +283,6 @@ public final class Snapshotter {
   void captureEntry(KeyGroup group, long entry) {
     getChain(group).captureEntry(entry);
   }
-
-  
 
   private void markDeltasMissing(BlockRun run) {
     for (int index = 0; index < run.getSliceCount(); index++) {

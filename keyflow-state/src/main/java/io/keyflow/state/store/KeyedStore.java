@@ -352,7 +352,11 @@ public final class KeyedStore implements AutoCloseable {
       undoLog.clear();
     }
     snapshotter.addKeyGroup(
-        group, restored.getChain(), restored.getCopyDeltas(), restored.isConverted(), lastCheckpointId);
+        group,
+        restored.getChain(),
+        restored.getCopyDeltas(),
+        restored.isConverted(),
+        lastCheckpointId);
     timerIndex.updateKeyGroup(group);
     directory.addGroup(group);
     watches.recordAdoption(group.getId());
@@ -360,7 +364,8 @@ public final class KeyedStore implements AutoCloseable {
 
   /**
    * Takes over a backup or a handed-over key group. Its block in the next snapshot is
-   * self-contained (K3). The checkpoint log continues with the deltas that its loader has kept (D2).
+   * self-contained (K3). The checkpoint log continues with the deltas that its loader has kept
+   * (D2).
    *
    * @param checkpointId the checkpoint that {@code copy} holds, which must be that of the store's
    *     last barrier or rollback

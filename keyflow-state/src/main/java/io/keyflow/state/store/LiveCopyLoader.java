@@ -1,10 +1,10 @@
 package io.keyflow.state.store;
-import io.keyflow.state.log.CopyDeltas;
-import io.keyflow.state.log.DeltaRecorder;
 
 import io.keyflow.state.CopyLoader;
 import io.keyflow.state.DetachedKeyGroup;
 import io.keyflow.state.log.BlockLoader;
+import io.keyflow.state.log.CopyDeltas;
+import io.keyflow.state.log.DeltaRecorder;
 import io.keyflow.state.memory.ResidentReserve;
 import io.keyflow.state.table.KeyGroup;
 import java.io.InputStream;

@@ -1,9 +1,9 @@
 package io.keyflow.state.store;
-import io.keyflow.state.log.CopyDeltas;
 
 import io.keyflow.state.DetachedKeyGroup;
 import io.keyflow.state.log.BlockLoader;
 import io.keyflow.state.log.ChainSummary;
+import io.keyflow.state.log.CopyDeltas;
 import io.keyflow.state.table.KeyGroup;
 import io.keyflow.state.table.TableSchema;
 import java.io.InputStream;

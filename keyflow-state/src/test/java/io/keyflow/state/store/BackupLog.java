@@ -52,7 +52,7 @@ final class BackupLog {
    */
   Map<Integer, DetachedKeyGroup> loadCopies(CopyLoader loader, long checkpointId) {
     long gapId = gapCheckpointIds.headSet(checkpointId, true).last();
-    
+
     var copies = new HashMap<Integer, DetachedKeyGroup>();
     blocks.stream()
         .filter(block -> block.checkpointId() > gapId && block.checkpointId() <= checkpointId)

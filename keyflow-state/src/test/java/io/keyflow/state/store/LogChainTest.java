@@ -1,17 +1,19 @@
 package io.keyflow.state.store;
-import org.junit.jupiter.api.AfterEach;
-import java.util.ArrayList;
-import org.junit.jupiter.api.BeforeEach;
-import java.util.BitSet;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import io.keyflow.state.CopyLoader;
-import java.util.stream.IntStream;
-import java.util.List;
 import io.keyflow.state.SnapshotMode;
 import io.keyflow.state.SnapshotRequest;
-import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.assertThat;
-import static java.nio.charset.StandardCharsets.UTF_8;
 import io.keyflow.state.store.TestStore.Block;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
 
 /** The blocks of the checkpoint log stay deltas when a key group changes its owner (D2). */
 class LogChainTest {
@@ -52,8 +54,11 @@ class LogChainTest {
     assertThat(entry).singleElement().matches(block -> !block.isSelfContained());
     assertThat(entry.getFirst().bytes().length).isLessThan(100);
     savedBlocks.addAll(entry);
-    assertThat(new String(entry.getFirst().bytes(), UTF_8)).containsSubsequence("replicated", "promoted");
-    TestStore.applyBlocks(owner.factory.createDetachedKeyGroup(owner.getKeyGroup("key7")), savedBlocks).close();
+    assertThat(new String(entry.getFirst().bytes(), UTF_8))
+        .containsSubsequence("replicated", "promoted");
+    TestStore.applyBlocks(
+            owner.factory.createDetachedKeyGroup(owner.getKeyGroup("key7")), savedBlocks)
+        .close();
   }
 
   @Test

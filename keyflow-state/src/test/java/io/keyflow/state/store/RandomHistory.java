@@ -1,11 +1,10 @@
 package io.keyflow.state.store;
-import io.keyflow.state.CopyLoader;
-import org.jspecify.annotations.Nullable;
 
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.keyflow.state.BarrierSnapshot;
+import io.keyflow.state.CopyLoader;
 import io.keyflow.state.DetachedKeyGroup;
 import io.keyflow.state.SnapshotMode;
 import io.keyflow.state.SnapshotRequest;
@@ -18,6 +17,7 @@ import java.util.Map;
 import java.util.Random;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** Takes the part of the leader, the checkpoint store and the backups for two stores. */
 final class RandomHistory implements AutoCloseable {
@@ -95,7 +95,9 @@ final class RandomHistory implements AutoCloseable {
       case 27, 28 -> completeCompaction();
       case 4, 5 -> {
         if (!isHandoffPending) {
-          passBarrier(random.nextInt(10) == 0 ? SnapshotMode.FULL : SnapshotMode.INCREMENTAL, hasCheckpointLog && random.nextInt(6) > 0);
+          passBarrier(
+              random.nextInt(10) == 0 ? SnapshotMode.FULL : SnapshotMode.INCREMENTAL,
+              hasCheckpointLog && random.nextInt(6) > 0);
         }
       }
       case 6, 7 -> completeCheckpoint();
@@ -144,7 +146,13 @@ final class RandomHistory implements AutoCloseable {
     IntStream.range(0, keyGroupCount).filter(_ -> random.nextInt(4) == 0).forEach(seeds::set);
     var request =
         new SnapshotRequest(
-            lastCheckpointId, barriers.firstKey(), isLogged, snapshotId, mode, random.nextInt(12) > 0, seeds);
+            lastCheckpointId,
+            barriers.firstKey(),
+            isLogged,
+            snapshotId,
+            mode,
+            random.nextInt(12) > 0,
+            seeds);
     if (request.isUploaded()) {
       pendingCheckpointId = lastCheckpointId;
       pendingBlocks.clear();

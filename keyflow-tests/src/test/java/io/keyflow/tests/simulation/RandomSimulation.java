@@ -134,6 +134,10 @@ public record RandomSimulation(long seed, int workerCount) {
     drawSetting.accept(
         "checkpoint.replication-interval",
         workerCount == 0 ? List.of("50ms", "250ms", "250ms") : List.of("250ms"));
+    // The first two allow only 1 and 3 writers, and the last disables the checkpoint log.
+    settings.put(
+        "checkpoint.save-interval",
+        workerCount == 0 ? List.of("100ms", "250ms", "1s", "1h").get((int) (seed / 7 % 4)) : "1s");
     settings.put("checkpoint.backups", Boolean.toString(seed % 5 != 4));
     settings.put("source.serve-while-behind", Boolean.toString(seed % 2 == 1));
     settings.put("source.max-timer-delay", seed % 17 < 2 ? "3s" : "30s");

@@ -36,11 +36,15 @@ public final class BackupService implements Backups {
   private final BackupSender sender;
   private final BackupHolder holder;
   private final OwnerAcceptor acceptor;
+  private final LogPartExchange logParts;
   private final long incarnation;
   private final List<CopyLoader> loaders;
 
   /** Confined to the control thread. */
   private Completion lastCompletion = Completion.NONE;
+
+  /** Confined to the control thread. */
+  private CheckpointId releasedCheckpointId = CheckpointId.MAX;
 
   /** Listens for owners on {@code port}. {@code loaders} are indexed by stage. */
   public BackupService(
@@ -56,7 +60,8 @@ public final class BackupService implements Backups {
     scheduler = transport.getScheduler();
     sender = new BackupSender(transport, environment.getEventLog(), incarnation, loaders.size());
     holder = new BackupHolder(loaders, memory);
-    acceptor = new OwnerAcceptor(incarnation, holder);
+    logParts = new LogPartExchange(transport, incarnation);
+    acceptor = new OwnerAcceptor(incarnation, holder, logParts);
     transport.listen(port, acceptor::acceptConnection);
     scheduler.scheduleRepeatedly(MEMORY_CHECK_INTERVAL, holder::checkMemory);
   }
@@ -93,6 +98,7 @@ public final class BackupService implements Backups {
         () -> {
           holder.enterAttempt(attempt, checkpointId);
           holder.retainOwners(memberIncarnations);
+          logParts.retainSenders(memberIncarnations);
           sender.startAttempt(attempt, checkpointId, continuedBackups);
         });
   }
@@ -179,6 +185,19 @@ public final class BackupService implements Backups {
         () -> holder.advanceCopies(attempt, latest.completedId(), latest.durableId()));
   }
 
+  @Override
+  public void releaseDeltasUpTo(CheckpointId checkpointId) {
+    if (!checkpointId.equals(releasedCheckpointId)) {
+      releasedCheckpointId = checkpointId;
+      scheduler.execute(
+          () -> loaders.forEach(loader -> loader.releaseDeltasUpTo(checkpointId.value())));
+    }
+  }
+
+  public LogParts getLogParts() {
+    return logParts;
+  }
+
   /** Ends this worker's own backups, when it has left the job. */
   public void stopSending() {
     scheduler.execute(sender::closeStreams);
@@ -188,5 +207,7 @@ public final class BackupService implements Backups {
   public void close() {
     stopSending();
     scheduler.execute(holder::close);
+    scheduler.execute(logParts::closeLink);
+    releaseDeltasUpTo(CheckpointId.MAX);
   }
 }

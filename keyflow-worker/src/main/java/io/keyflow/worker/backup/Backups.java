@@ -40,4 +40,7 @@ public interface Backups {
 
   /** Advances the held copies to the later of two completed checkpoints (M5). Idempotent. */
   void completeCheckpoints(AttemptId attempt, CheckpointId replicatedId, CheckpointId durableId);
+
+  /** Frees the held copies' deltas up to a checkpoint, and keeps later ones (D2). Idempotent. */
+  void releaseDeltasUpTo(CheckpointId checkpointId);
 }

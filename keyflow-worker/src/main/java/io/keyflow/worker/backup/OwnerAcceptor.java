@@ -10,21 +10,23 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Accepts the connections of owners, and passes each to the {@link BackupHolder} or to the handoff
- * that its request names.
+ * Accepts the connections of owners, and passes each to the {@link BackupHolder}, the {@link
+ * LogPartExchange} or the handoff that its request names.
  *
  * <p>Thread ownership: the transfer thread.
  */
 final class OwnerAcceptor {
   private final long incarnation;
   private final BackupHolder holder;
+  private final LogPartExchange logParts;
 
   /** Those whose handoff this worker has not heard of yet. */
   private final List<InboundConnection> waitingConnections = new ArrayList<>();
 
   private @Nullable HandoffStreams handoff;
 
-  OwnerAcceptor(long incarnation, BackupHolder holder) {
+  OwnerAcceptor(long incarnation, BackupHolder holder, LogPartExchange logParts) {
+    this.logParts = logParts;
     this.incarnation = incarnation;
     this.holder = holder;
   }
@@ -72,7 +74,9 @@ final class OwnerAcceptor {
     }
 
     void selectHandler() {
-      if (request.getHandoffEpoch() == 0) {
+      if (request.getLogParts()) {
+        handler = logParts.acceptSender(connection, request.getOwnerIncarnation());
+      } else if (request.getHandoffEpoch() == 0) {
         handler = holder.acceptOwner(connection, request);
       } else if (handoff == null || request.getHandoffEpoch() > handoff.getEpoch().value()) {
         waitingConnections.add(this);

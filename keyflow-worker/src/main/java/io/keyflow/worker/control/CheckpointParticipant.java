@@ -4,6 +4,7 @@ import io.keyflow.checkpoint.ObjectNames;
 import io.keyflow.protocol.assignment.KeyGroupSets;
 import io.keyflow.protocol.control.AbortCheckpoint;
 import io.keyflow.protocol.control.ClusterState;
+import io.keyflow.protocol.control.LogRoute;
 import io.keyflow.protocol.control.ReplicationAcknowledgement;
 import io.keyflow.protocol.control.TriggerCheckpoint;
 import io.keyflow.protocol.control.WorkerMessage;
@@ -12,8 +13,11 @@ import io.keyflow.protocol.id.AttemptId;
 import io.keyflow.protocol.id.CheckpointId;
 import io.keyflow.worker.backup.Backups;
 import io.keyflow.worker.dataflow.WorkerSnapshot;
+import io.keyflow.worker.shuffle.SavePlan;
+import io.keyflow.worker.upload.LogEntryRouter;
 import io.keyflow.worker.upload.SnapshotUploader;
 import java.time.Duration;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,6 +29,8 @@ import org.jspecify.annotations.Nullable;
 final class CheckpointParticipant {
   private final ControlContext context;
   private final SnapshotUploader uploader;
+  private final LogEntryRouter logEntries;
+  private final SnapshotUploader compactionUploader;
   private final OwnershipController ownership;
   private Duration uploadDelay = Duration.ZERO;
   private Duration uploadSpread = Duration.ZERO;
@@ -33,19 +39,31 @@ final class CheckpointParticipant {
   private @Nullable WorkerMessage latestAcknowledgement;
 
   CheckpointParticipant(
-      ControlContext context, SnapshotUploader uploader, OwnershipController ownership) {
+      ControlContext context,
+      SnapshotUploader uploader,
+      SnapshotUploader compactionUploader,
+      OwnershipController ownership) {
     this.context = context;
     this.uploader = uploader;
+    this.compactionUploader = compactionUploader;
+    logEntries =
+        new LogEntryRouter(
+            context.environment().getClock(),
+            context.scheduler(),
+            uploader,
+            context.dataflow().getLogParts());
     this.ownership = ownership;
   }
 
   void triggerCheckpoint(TriggerCheckpoint trigger) {
     var checkpointId = new CheckpointId(trigger.getCheckpointId());
     highestTriggerId = Math.max(highestTriggerId, checkpointId.value());
-    CheckpointId baseCheckpointId = CheckpointId.NONE;
-    if (trigger.hasBaseCheckpointId()) {
-      baseCheckpointId = new CheckpointId(trigger.getBaseCheckpointId());
-      uploader.cancelUploads(checkpointId::isAfter);
+    SavePlan savePlan = SavePlan.fromTrigger(trigger);
+    if (savePlan.isUploaded()) {
+      logEntries.cancelEntries(checkpointId::isAfter);
+    }
+    if (savePlan.hasSnapshot()) {
+      compactionUploader.cancelUploads(checkpointId::isAfter);
       uploadSpread = Duration.ofMillis(trigger.getUploadSpreadMillis());
       // Queries wait for a handoff's switch, so its upload must not compete with it.
       uploadDelay = trigger.getHandoffEpoch() == 0 ? Duration.ZERO : uploadSpread.dividedBy(2);
@@ -56,18 +74,22 @@ final class CheckpointParticipant {
         .completeCheckpoints(
             new AttemptId(trigger.getAttempt()),
             new CheckpointId(trigger.getReplicatedCheckpointId()),
-            baseCheckpointId);
+            savePlan.baseCheckpointId());
     if (trigger.getHandoffEpoch() == 0) {
       context
           .dataflow()
-          .triggerCheckpoint(new AttemptId(trigger.getAttempt()), checkpointId, baseCheckpointId);
+          .triggerCheckpoint(new AttemptId(trigger.getAttempt()), checkpointId, savePlan);
     } else {
       ownership.sendBarrier(trigger);
     }
   }
 
+  void applyLogRoute(LogRoute route) {
+    logEntries.applyRoute(route);
+  }
+
   void abortCheckpoint(AbortCheckpoint abort) {
-    uploader.cancelUploads(new CheckpointId(abort.getCheckpointId())::equals);
+    cancelUploads(new CheckpointId(abort.getCheckpointId())::equals);
     context
         .dataflow()
         .abortCheckpoint(
@@ -77,6 +99,11 @@ final class CheckpointParticipant {
   void completeCheckpoints(ClusterState state) {
     var durableCheckpointId = new CheckpointId(state.getDurableCheckpointId());
     context.dataflow().completeCheckpoint(durableCheckpointId);
+    context.dataflow().completeSnapshot(new CheckpointId(state.getSnapshotCheckpointId()));
+    context
+        .dataflow()
+        .getBackups()
+        .releaseDeltasUpTo(state.getLogEnabled() ? durableCheckpointId : CheckpointId.MAX);
     context
         .dataflow()
         .getBackups()
@@ -89,8 +116,21 @@ final class CheckpointParticipant {
   /** Takes ownership of {@code snapshot}. */
   void processSnapshot(WorkerSnapshot snapshot) {
     replicateSnapshot(snapshot);
-    if (snapshot.isUploaded()) {
-      uploadSnapshot(snapshot);
+    if (snapshot.savePlan().isLogged()) {
+      logEntries.addEntry(
+          snapshot.toLogEntry(),
+          ObjectNames.getLogObjectName(
+              context.link().getClusterId(),
+              snapshot.checkpointId().value(),
+              snapshot.attempt().value(),
+              context.settings().descriptor().getIncarnation()));
+      if (snapshot.savePlan().hasSnapshot()) {
+        uploadSnapshot(compactionUploader, snapshot.toCompaction());
+      } else {
+        snapshot.toCompaction().close();
+      }
+    } else if (snapshot.savePlan().isUploaded()) {
+      uploadSnapshot(uploader, snapshot);
     } else {
       snapshot.close();
     }
@@ -99,8 +139,7 @@ final class CheckpointParticipant {
   /** An upload continues if the attempt has restored a checkpoint that contains it (M2). */
   void onAttemptStarted() {
     AttemptProgress progress = context.lifecycle().getProgress();
-    uploader.cancelUploads(
-        id -> progress.workerIndex < 0 || id.isAfter(progress.restoreCheckpointId));
+    cancelUploads(id -> progress.workerIndex < 0 || id.isAfter(progress.restoreCheckpointId));
   }
 
   /** Lets a new leader finish an upload (M2) and a handoff's barrier (H3). */
@@ -113,11 +152,19 @@ final class CheckpointParticipant {
   }
 
   void addReport(WorkerReport.Builder report) {
-    report.setEarlierCheckpointId(highestTriggerIdAtAnnouncement);
+    report
+        .setEarlierCheckpointId(highestTriggerIdAtAnnouncement)
+        .setSnapshotRequested(context.dataflow().isSnapshotRequested())
+        .setHasUnsavedOutput(context.dataflow().hasUnsavedOutput());
   }
 
   void cancelUploads() {
-    uploader.cancelUploads(_ -> true);
+    cancelUploads(_ -> true);
+  }
+
+  private void cancelUploads(Predicate<CheckpointId> isCancelled) {
+    logEntries.cancelEntries(isCancelled);
+    compactionUploader.cancelUploads(isCancelled);
   }
 
   private void replicateSnapshot(WorkerSnapshot snapshot) {
@@ -156,8 +203,8 @@ final class CheckpointParticipant {
     context.link().sendToLeader(latestAcknowledgement);
   }
 
-  private void uploadSnapshot(WorkerSnapshot snapshot) {
-    uploader.uploadSnapshot(
+  private void uploadSnapshot(SnapshotUploader destination, WorkerSnapshot snapshot) {
+    destination.uploadSnapshot(
         snapshot,
         ObjectNames.getObjectName(
             context.link().getClusterId(),

@@ -15,6 +15,7 @@ import io.keyflow.protocol.manifest.SplitId;
 import io.keyflow.worker.dataflow.Dataflow;
 import io.keyflow.worker.dataflow.DataflowPlan;
 import io.keyflow.worker.dataflow.Handoff;
+import io.keyflow.worker.shuffle.SavePlan;
 import java.util.BitSet;
 import java.util.HashSet;
 import java.util.List;
@@ -139,11 +140,7 @@ final class HandoffLifecycle implements Handoff.Listener {
       return;
     }
     advanceTo(HandoffStep.HANDOFF_STEP_TRANSFERRING);
-    handoff.sendBarrier(
-        new CheckpointId(trigger.getCheckpointId()),
-        trigger.hasBaseCheckpointId()
-            ? new CheckpointId(trigger.getBaseCheckpointId())
-            : CheckpointId.NONE);
+    handoff.sendBarrier(new CheckpointId(trigger.getCheckpointId()), SavePlan.fromTrigger(trigger));
     if (failure != null) {
       failureHandler.accept(failure);
     }

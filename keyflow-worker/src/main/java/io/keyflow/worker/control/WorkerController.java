@@ -44,6 +44,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -134,9 +135,16 @@ public final class WorkerController {
         new KeyGroupLoader(
             environment, scheduler, store, dataflow, stageNames, settings.restoreParallelism());
 
-    var uploader =
-        new SnapshotUploader(
-            environment, scheduler, store, graph, metrics::getStateBytes, link::sendToLeader);
+    Function<Boolean, SnapshotUploader> uploaders =
+        isCompaction ->
+            new SnapshotUploader(
+                environment,
+                scheduler,
+                store,
+                graph,
+                metrics::getStateBytes,
+                link::sendToLeader,
+                isCompaction);
     reports.addReporter(
         report -> report.addAllCredentialWarnings(environment.getCredentialWarnings()));
     warmUp = new StandbyWarmUp(environment.getClock(), scheduler, settings, graph, dataflow);
@@ -156,7 +164,9 @@ public final class WorkerController {
     attempts = new AttemptRunner(context, loader, warmUp, deathMonitor);
     ownership =
         new OwnershipController(context, warmUp, sourceProbes, deathMonitor, attempts::failAttempt);
-    checkpoints = new CheckpointParticipant(context, uploader, ownership);
+    checkpoints =
+        new CheckpointParticipant(
+            context, uploaders.apply(false), uploaders.apply(true), ownership);
     reports.addReporter(attempts::addReport);
     reports.addReporter(this::addReport);
     reports.addReporter(ownership::addReport);
@@ -254,6 +264,7 @@ public final class WorkerController {
       case ATTEMPT_PREVIEW -> ownership.prepareAttempt(message.getAttemptPreview());
       case ATTEMPT_PLAN -> startAttempt(message.getAttemptPlan());
       case TRIGGER_CHECKPOINT -> triggerCheckpoint(message.getTriggerCheckpoint());
+      case LOG_ROUTE -> checkpoints.applyLogRoute(message.getLogRoute());
       case ABORT_CHECKPOINT -> checkpoints.abortCheckpoint(message.getAbortCheckpoint());
       case HELD_EVENTS_REQUEST ->
           dataflow.handleHeldEventsRequest(

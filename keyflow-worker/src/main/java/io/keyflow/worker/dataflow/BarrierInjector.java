@@ -2,6 +2,7 @@ package io.keyflow.worker.dataflow;
 
 import io.keyflow.protocol.id.CheckpointId;
 import io.keyflow.worker.shuffle.Exchange;
+import io.keyflow.worker.shuffle.SavePlan;
 import io.keyflow.worker.task.resubmit.ResubmissionTask;
 
 /**
@@ -15,6 +16,7 @@ final class BarrierInjector {
   private final ResubmissionTask resubmissionTask;
   private CheckpointId triggeredCheckpointId = CheckpointId.NONE;
   private CheckpointId durableCheckpointId = CheckpointId.NONE;
+  private CheckpointId snapshotCheckpointId = CheckpointId.NONE;
 
   BarrierInjector(Exchange exchange, Tasks tasks, ResubmissionTask resubmissionTask) {
     this.exchange = exchange;
@@ -24,32 +26,27 @@ final class BarrierInjector {
 
   /** Sets the durable checkpoint with which the tasks start in an attempt. */
   void resetDurableCheckpoint(CheckpointId checkpointId) {
+    snapshotCheckpointId = CheckpointId.NONE;
     durableCheckpointId = checkpointId;
   }
 
   /** Ignores a checkpoint that does not follow the latest one. */
   void sendBarrier(
-      DataflowAttempt attempt,
-      DataflowEpoch epoch,
-      CheckpointId checkpointId,
-      CheckpointId baseCheckpointId) {
+      DataflowAttempt attempt, DataflowEpoch epoch, CheckpointId checkpointId, SavePlan savePlan) {
     if (checkpointId.isAfter(triggeredCheckpointId)) {
-      beginCheckpoint(attempt, checkpointId, baseCheckpointId);
-      tasks
-          .listSourceTasks()
-          .forEach(task -> task.triggerCheckpoint(checkpointId, baseCheckpointId));
+      beginCheckpoint(attempt, checkpointId, savePlan);
+      tasks.listSourceTasks().forEach(task -> task.triggerCheckpoint(checkpointId, savePlan));
       if (epoch.readsResubmissions()) {
-        resubmissionTask.triggerCheckpoint(checkpointId, baseCheckpointId);
+        resubmissionTask.triggerCheckpoint(checkpointId, savePlan);
       }
     }
   }
 
   /** Sends a handoff's barrier, which is the last element of the present epoch's channels (H1). */
-  void sendLastBarrier(
-      DataflowAttempt attempt, CheckpointId checkpointId, CheckpointId baseCheckpointId) {
-    beginCheckpoint(attempt, checkpointId, baseCheckpointId);
-    tasks.listSourceTasks().forEach(task -> task.finishEpoch(checkpointId, baseCheckpointId));
-    resubmissionTask.finishEpoch(checkpointId, baseCheckpointId);
+  void sendLastBarrier(DataflowAttempt attempt, CheckpointId checkpointId, SavePlan savePlan) {
+    beginCheckpoint(attempt, checkpointId, savePlan);
+    tasks.listSourceTasks().forEach(task -> task.finishEpoch(checkpointId, savePlan));
+    resubmissionTask.finishEpoch(checkpointId, savePlan);
   }
 
   void abortCheckpointsUpTo(DataflowAttempt attempt, CheckpointId checkpointId) {
@@ -67,12 +64,20 @@ final class BarrierInjector {
     }
   }
 
+  /** See {@link Dataflow#completeSnapshot}. */
+  void completeSnapshot(CheckpointId checkpointId) {
+    if (checkpointId.isAfter(snapshotCheckpointId)) {
+      snapshotCheckpointId = checkpointId;
+      tasks.listKeyedTasks().forEach(task -> task.completeSnapshot(checkpointId));
+    }
+  }
+
   private void beginCheckpoint(
-      DataflowAttempt attempt, CheckpointId checkpointId, CheckpointId baseCheckpointId) {
+      DataflowAttempt attempt, CheckpointId checkpointId, SavePlan savePlan) {
     triggeredCheckpointId = checkpointId;
     attempt.snapshots().beginCheckpoint(checkpointId);
     // The new barrier could be queued behind an input that an abandoned alignment still blocks.
     exchange.abortCheckpointsBeforeNextStep(checkpointId.previous());
-    completeCheckpoint(attempt, baseCheckpointId);
+    completeCheckpoint(attempt, savePlan.baseCheckpointId());
   }
 }

@@ -15,6 +15,8 @@ import io.keyflow.protocol.manifest.SplitPosition;
 import io.keyflow.protocol.rejected.Resubmission;
 import io.keyflow.state.DetachedKeyGroup;
 import io.keyflow.worker.backup.Backups;
+import io.keyflow.worker.backup.LogParts;
+import io.keyflow.worker.shuffle.SavePlan;
 import java.time.Duration;
 import java.util.List;
 import java.util.function.Consumer;
@@ -71,19 +73,19 @@ public interface Dataflow extends AutoCloseable {
    */
   void adoptKeyGroups(AttemptId attempt, int stageIndex, List<DetachedKeyGroup> keyGroups);
 
-  /**
-   * Makes the sources record their positions and send a barrier. Every member must be told.
-   *
-   * @param baseCheckpointId NONE if the checkpoint is only replicated
-   */
-  void triggerCheckpoint(
-      AttemptId attempt, CheckpointId checkpointId, CheckpointId baseCheckpointId);
+  /** Makes the sources record their positions and send a barrier. Every member must be told. */
+  void triggerCheckpoint(AttemptId attempt, CheckpointId checkpointId, SavePlan savePlan);
 
   /** Ends the alignment of a checkpoint that will never complete, and frees its snapshots. */
   void abortCheckpoint(AttemptId attempt, CheckpointId checkpointId);
 
   /** Frees the undo data and the buffered output up to a durable checkpoint (K2). Idempotent. */
   void completeCheckpoint(CheckpointId checkpointId);
+
+  /** Frees the deltas that a completed snapshot contains (K3). Idempotent. */
+  void completeSnapshot(CheckpointId checkpointId);
+
+  LogParts getLogParts();
 
   Backups getBackups();
 
@@ -142,6 +144,12 @@ public interface Dataflow extends AutoCloseable {
 
   /** Returns whether an output buffer is filling, so that a checkpoint should start early. */
   boolean isCheckpointRequested();
+
+  /** Returns whether only a snapshot satisfies that request, because memory is short. */
+  boolean isSnapshotRequested();
+
+  /** Returns whether there is output that no durable checkpoint contains. */
+  boolean hasUnsavedOutput();
 
   /** Returns every statistic except the query counts. Call it about once a second. */
   WorkerStatistics sampleStatistics();

@@ -1,6 +1,7 @@
 package io.keyflow.worker.dataflow;
 
 import io.keyflow.protocol.id.CheckpointId;
+import io.keyflow.worker.shuffle.SavePlan;
 import java.util.BitSet;
 
 /**
@@ -29,7 +30,7 @@ public interface Handoff {
   long getCopiedCount();
 
   /** Sends the barrier, behind which the tasks use the next epoch's channels (H1). */
-  void sendBarrier(CheckpointId checkpointId, CheckpointId baseCheckpointId);
+  void sendBarrier(CheckpointId checkpointId, SavePlan savePlan);
 
   /** Lets the new owners answer. This worker must have stopped answering for their key groups. */
   void releaseKeyGroups();

@@ -19,6 +19,7 @@ import io.keyflow.protocol.manifest.SplitPosition;
 import io.keyflow.protocol.manifest.StageWatermark;
 import io.keyflow.worker.backup.HandoffStreams;
 import io.keyflow.worker.backup.PromotedCopies;
+import io.keyflow.worker.shuffle.SavePlan;
 import io.keyflow.worker.task.TaskSnapshot;
 import io.keyflow.worker.task.keyed.KeyedTask;
 import java.util.ArrayList;
@@ -58,7 +59,7 @@ final class HandoffRun implements Handoff {
         OwnershipEpoch epoch, List<Move> moves, HandoffStreams.Listener listener);
 
     /** Sends the last barrier of the present epoch, if any, and makes {@code next} the present. */
-    void enterEpoch(DataflowEpoch next, CheckpointId checkpointId, CheckpointId baseCheckpointId);
+    void enterEpoch(DataflowEpoch next, CheckpointId checkpointId, SavePlan savePlan);
 
     /** Removes an epoch's channels. {@code isLeaving} also ends the worker's part in the job. */
     void removeEpoch(DataflowEpoch epoch, boolean isLeaving);
@@ -156,7 +157,7 @@ final class HandoffRun implements Handoff {
   }
 
   @Override
-  public void sendBarrier(CheckpointId checkpointId, CheckpointId baseCheckpointId) {
+  public void sendBarrier(CheckpointId checkpointId, SavePlan savePlan) {
     // No keyed task can get the barrier before this worker's own sources have sent it.
     barrierCheckpointId = checkpointId;
     if (previous == null) {
@@ -167,7 +168,7 @@ final class HandoffRun implements Handoff {
       missingSnapshotCount = missingLocalInputCount + tasks.listKeyedTasks().size();
       previous.tracker().setSnapshotObserver(this::addSnapshot);
     }
-    host.enterEpoch(next, checkpointId, baseCheckpointId);
+    host.enterEpoch(next, checkpointId, savePlan);
     continueSourcesIfReady();
   }
 

@@ -163,9 +163,10 @@ final class SnapshotCollector {
 
   private WorkerSnapshot combineSnapshots(Barrier barrier, BitSet keyGroups) {
     combinedCheckpointId = barrier.checkpointId();
-    releaseOutput(barrier.baseCheckpointId());
+    releaseOutput(barrier.savePlan().baseCheckpointId());
     InputPosition.Builder input = InputPosition.newBuilder();
     Map<Integer, List<StateSnapshot>> statesByStage = new TreeMap<>();
+    Map<Integer, List<StateSnapshot>> loggedStatesByStage = new TreeMap<>();
     Map<Integer, StageWatermark> clocksByStage = new TreeMap<>();
     long snapshotNanos = 0;
     for (TaskSnapshot snapshot : pendingSnapshots) {
@@ -177,6 +178,9 @@ final class SnapshotCollector {
           statesByStage
               .computeIfAbsent(stage.stageIndex(), _ -> new ArrayList<>())
               .add(stage.state());
+          loggedStatesByStage
+              .computeIfAbsent(stage.stageIndex(), _ -> new ArrayList<>())
+              .add(stage.loggedState());
           clocksByStage.merge(
               stage.stageIndex(), stage.clocks(), SnapshotCollector::selectLaterClocks);
           snapshotNanos = Math.max(snapshotNanos, stage.durationNanos());
@@ -187,9 +191,10 @@ final class SnapshotCollector {
     return new WorkerSnapshot(
         attempt,
         barrier.checkpointId(),
-        barrier.baseCheckpointId(),
+        barrier.savePlan(),
         keyGroups,
         List.copyOf(statesByStage.values()),
+        List.copyOf(loggedStatesByStage.values()),
         input.addAllWatermarks(clocksByStage.values()).build(),
         streamOutputUpTo(barrier.checkpointId()).toList(),
         clock.getElapsedNanos() - pendingSinceNanos,
@@ -204,6 +209,7 @@ final class SnapshotCollector {
   private static void closeState(TaskSnapshot snapshot) {
     if (snapshot instanceof TaskSnapshot.OfStage stage) {
       stage.state().close();
+      stage.loggedState().close();
     }
   }
 }

@@ -25,9 +25,11 @@ import io.keyflow.state.DetachedKeyGroup;
 import io.keyflow.worker.backup.BackupService;
 import io.keyflow.worker.backup.Backups;
 import io.keyflow.worker.backup.HandoffStreams;
+import io.keyflow.worker.backup.LogParts;
 import io.keyflow.worker.memory.MemoryQuota;
 import io.keyflow.worker.memory.WorkerMemory;
 import io.keyflow.worker.shuffle.Exchange;
+import io.keyflow.worker.shuffle.SavePlan;
 import io.keyflow.worker.task.keyed.KeyedTask;
 import io.keyflow.worker.task.resubmit.ResubmissionTask;
 import io.keyflow.worker.task.source.SourceTask;
@@ -225,10 +227,9 @@ public final class TaskGraph implements Dataflow {
   }
 
   @Override
-  public void triggerCheckpoint(
-      AttemptId attempt, CheckpointId checkpointId, CheckpointId baseCheckpointId) {
+  public void triggerCheckpoint(AttemptId attempt, CheckpointId checkpointId, SavePlan savePlan) {
     if (current != null && epoch != null && current.number().equals(attempt)) {
-      barriers.sendBarrier(current, epoch, checkpointId, baseCheckpointId);
+      barriers.sendBarrier(current, epoch, checkpointId, savePlan);
     }
   }
 
@@ -244,6 +245,18 @@ public final class TaskGraph implements Dataflow {
     if (current != null) {
       barriers.completeCheckpoint(current, checkpointId);
     }
+  }
+
+  @Override
+  public void completeSnapshot(CheckpointId checkpointId) {
+    if (current != null) {
+      barriers.completeSnapshot(checkpointId);
+    }
+  }
+
+  @Override
+  public LogParts getLogParts() {
+    return backups.getLogParts();
   }
 
   @Override
@@ -334,6 +347,16 @@ public final class TaskGraph implements Dataflow {
   @Override
   public boolean isCheckpointRequested() {
     return monitor.isCheckpointRequested(current, epoch);
+  }
+
+  @Override
+  public boolean isSnapshotRequested() {
+    return epoch != null && epoch.memoryQuota().isCheckpointRequested();
+  }
+
+  @Override
+  public boolean hasUnsavedOutput() {
+    return current != null && current.outputQuota().getUsedBytes() > 0;
   }
 
   @Override
@@ -432,10 +455,9 @@ public final class TaskGraph implements Dataflow {
     }
 
     @Override
-    public void enterEpoch(
-        DataflowEpoch next, CheckpointId checkpointId, CheckpointId baseCheckpointId) {
+    public void enterEpoch(DataflowEpoch next, CheckpointId checkpointId, SavePlan savePlan) {
       if (epoch != null) {
-        barriers.sendLastBarrier(requireNonNull(current), checkpointId, baseCheckpointId);
+        barriers.sendLastBarrier(requireNonNull(current), checkpointId, savePlan);
       }
       exchange.enterEpoch(next.number());
       setEpoch(next, checkpointId.next());

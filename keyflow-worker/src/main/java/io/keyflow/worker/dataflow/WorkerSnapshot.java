@@ -3,7 +3,9 @@ package io.keyflow.worker.dataflow;
 import io.keyflow.protocol.id.AttemptId;
 import io.keyflow.protocol.id.CheckpointId;
 import io.keyflow.protocol.manifest.InputPosition;
+import io.keyflow.state.SnapshotBlock;
 import io.keyflow.state.StateSnapshot;
+import io.keyflow.worker.shuffle.SavePlan;
 import io.keyflow.worker.task.OutputBlock;
 import io.keyflow.worker.task.TaggedOutput;
 import java.util.BitSet;
@@ -12,9 +14,9 @@ import java.util.List;
 /**
  * What all tasks of one worker captured at one barrier. Any thread may read it until it is closed.
  *
- * @param baseCheckpointId NONE if the checkpoint is only replicated, so that it has no blocks
  * @param keyGroups those that the worker owned at the barrier
- * @param stages by stage index, the snapshot of each keyed task
+ * @param stages by stage index, the blocks of each keyed task for the object that is written
+ * @param loggedStages likewise for an entry of the checkpoint log, until {@link #toLogEntry}
  * @param input the positions of this worker's splits, and its stage clocks
  * @param outputs the sink records and rejected records that no durable checkpoint contains, in the
  *     order in which they must be published
@@ -24,17 +26,34 @@ import java.util.List;
 public record WorkerSnapshot(
     AttemptId attempt,
     CheckpointId checkpointId,
-    CheckpointId baseCheckpointId,
+    SavePlan savePlan,
     BitSet keyGroups,
     List<List<StateSnapshot>> stages,
+    List<List<StateSnapshot>> loggedStages,
     InputPosition input,
     List<TaggedOutput> outputs,
     long alignmentNanos,
     long snapshotNanos)
     implements AutoCloseable {
 
-  public boolean isUploaded() {
-    return !baseCheckpointId.equals(CheckpointId.NONE);
+  /** Returns the entry of the checkpoint log. Closing it and the compaction closes all blocks. */
+  public WorkerSnapshot toLogEntry() {
+    return withContent(loggedStages, List.of(), input, outputs);
+  }
+
+  /** Returns the snapshot beside the entry of the checkpoint log. */
+  public WorkerSnapshot toCompaction() {
+    return withContent(stages, List.of(), InputPosition.getDefaultInstance(), List.of());
+  }
+
+  /** Returns the uncompressed size of {@link #stages} and the output. */
+  public long computeSizeBytes() {
+    return stages.stream()
+            .flatMap(List::stream)
+            .flatMap(task -> task.getBlocks().stream())
+            .mapToLong(SnapshotBlock::getSizeBytes)
+            .sum()
+        + outputs.stream().mapToLong(output -> output.block().records().length).sum();
   }
 
   /** Returns the number of records rejected between the base checkpoint and this one. */
@@ -47,14 +66,23 @@ public record WorkerSnapshot(
   }
 
   WorkerSnapshot withoutInput() {
+    return withContent(stages, loggedStages, InputPosition.getDefaultInstance(), outputs);
+  }
+
+  private WorkerSnapshot withContent(
+      List<List<StateSnapshot>> newStages,
+      List<List<StateSnapshot>> newLoggedStages,
+      InputPosition newInput,
+      List<TaggedOutput> newOutputs) {
     return new WorkerSnapshot(
         attempt,
         checkpointId,
-        baseCheckpointId,
+        savePlan,
         keyGroups,
-        stages,
-        InputPosition.getDefaultInstance(),
-        outputs,
+        newStages,
+        newLoggedStages,
+        newInput,
+        newOutputs,
         alignmentNanos,
         snapshotNanos);
   }
@@ -62,5 +90,6 @@ public record WorkerSnapshot(
   @Override
   public void close() {
     stages.forEach(tasks -> tasks.forEach(StateSnapshot::close));
+    loggedStages.forEach(tasks -> tasks.forEach(StateSnapshot::close));
   }
 }

@@ -139,7 +139,9 @@ final class ShuffleCodec {
         frame
             .writeByte(BARRIER)
             .writeLong(barrier.checkpointId().value())
-            .writeLong(barrier.baseCheckpointId().value())
+            .writeLong(barrier.savePlan().baseCheckpointId().value())
+            .writeBoolean(barrier.savePlan().isLogged())
+            .writeLong(barrier.savePlan().snapshotBaseId().value())
             .writeLong(barrier.sourceTimeMillis())
             .writeLong(barrier.jobTimeMillis());
       }
@@ -160,7 +162,10 @@ final class ShuffleCodec {
       case BARRIER ->
           new Barrier(
               new CheckpointId(frame.readLong()),
-              new CheckpointId(frame.readLong()),
+              new SavePlan(
+                  new CheckpointId(frame.readLong()),
+                  frame.readBoolean(),
+                  new CheckpointId(frame.readLong())),
               frame.readLong(),
               frame.readLong());
       case PROGRESS ->

@@ -22,12 +22,13 @@ public sealed interface TaskSnapshot {
   record OfResubmission(Barrier barrier, List<OutputBlock> outputs, ResubmissionPosition position)
       implements TaskSnapshot {}
 
-  /** The state and the clocks of a keyed task. The receiver must close {@code state}. */
+  /** The state and the clocks of a keyed task. The receiver must close both states. */
   record OfStage(
       Barrier barrier,
       List<OutputBlock> outputs,
       int stageIndex,
       StateSnapshot state,
+      StateSnapshot loggedState,
       StageWatermark clocks,
       long durationNanos)
       implements TaskSnapshot {}

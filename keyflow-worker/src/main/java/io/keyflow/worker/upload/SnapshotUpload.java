@@ -1,9 +1,11 @@
 package io.keyflow.worker.upload;
 
-import io.keyflow.api.connector.CheckpointStore;
+import io.keyflow.api.connector.ObjectUpload;
 import io.keyflow.api.graph.JobGraph;
 import io.keyflow.checkpoint.BlockContent;
+import io.keyflow.checkpoint.BlockEntry;
 import io.keyflow.checkpoint.CheckpointObjectWriter;
+import io.keyflow.checkpoint.ObjectPart;
 import io.keyflow.checkpoint.OutputRecords;
 import io.keyflow.protocol.manifest.CheckpointObject;
 import io.keyflow.state.SnapshotBlock;
@@ -12,6 +14,7 @@ import io.keyflow.worker.task.OutputBlock;
 import io.keyflow.worker.task.TaggedOutput;
 import java.io.IOException;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
@@ -20,7 +23,8 @@ import java.util.concurrent.CancellationException;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Writes one snapshot as one checkpoint object, in steps between which the caller can pause.
+ * Writes one snapshot, and any parts of other workers, as one checkpoint object, in steps between
+ * which the caller can pause.
  *
  * <p>Thread ownership: one blocking thread at a time writes; any thread may cancel.
  */
@@ -33,10 +37,19 @@ final class SnapshotUpload {
     void writeTo(CheckpointObjectWriter writer) throws IOException;
   }
 
+  /** Opens the destination of the object. */
+  @FunctionalInterface
+  interface ObjectOpener {
+    ObjectUpload openObject(String name) throws IOException;
+  }
+
   private record Block(int sizeBytes, BlockWriter writer) {}
+
+  private record SinkBlock(String sink, long barrierCheckpointId, Block block) {}
 
   final WorkerSnapshot snapshot;
   private final String objectName;
+  private final List<ObjectPart> parts;
   private final List<BlockOrder> blockOrders;
   private final Queue<Block> blocks = new ArrayDeque<>();
   private @Nullable CheckpointObjectWriter writer;
@@ -46,7 +59,12 @@ final class SnapshotUpload {
   private volatile boolean isCancelled;
 
   /** {@code blockOrders} has an element for each stage. */
-  SnapshotUpload(WorkerSnapshot snapshot, String objectName, List<BlockOrder> blockOrders) {
+  SnapshotUpload(
+      WorkerSnapshot snapshot,
+      List<ObjectPart> parts,
+      String objectName,
+      List<BlockOrder> blockOrders) {
+    this.parts = parts;
     this.blockOrders = blockOrders;
     this.snapshot = snapshot;
     this.objectName = objectName;
@@ -62,10 +80,10 @@ final class SnapshotUpload {
   }
 
   /** Returns whether the upload is finished. Closes the snapshot then, and on a failure. */
-  boolean writeNextBlocks(CheckpointStore store, JobGraph graph) throws IOException {
+  boolean writeNextBlocks(ObjectOpener opener, JobGraph graph) throws IOException {
     boolean hasMoreBlocks = false;
     try {
-      hasMoreBlocks = writeStep(store, graph);
+      hasMoreBlocks = writeStep(opener, graph);
       return !hasMoreBlocks;
     } finally {
       if (!hasMoreBlocks) {
@@ -86,16 +104,23 @@ final class SnapshotUpload {
     return object;
   }
 
-  private boolean writeStep(CheckpointStore store, JobGraph graph) throws IOException {
+  private boolean writeStep(ObjectOpener opener, JobGraph graph) throws IOException {
     checkNotCancelled();
     if (writer == null) {
       listStateBlocks(graph);
-      listOutputBlocks(graph);
+      List<SinkBlock> sinkBlocks = listOutputBlocks(graph);
+      listCopiedBlocks(sinkBlocks);
+      // Adjacent blocks of a sink share one ranged read. The sort is stable.
+      sinkBlocks.sort(
+          Comparator.comparing(SinkBlock::sink).thenComparingLong(SinkBlock::barrierCheckpointId));
+      sinkBlocks.forEach(sinkBlock -> blocks.add(sinkBlock.block()));
       if (blocks.isEmpty()) {
         return false;
       }
       totalBytes = blocks.stream().mapToLong(Block::sizeBytes).sum();
-      writer = new CheckpointObjectWriter(store, objectName, snapshot.checkpointId().value());
+      writer =
+          new CheckpointObjectWriter(
+              opener.openObject(objectName), objectName, snapshot.checkpointId().value());
     }
     for (long endBytes = writtenBytes + STEP_BYTES; !blocks.isEmpty(); ) {
       if (writtenBytes >= endBytes) {
@@ -135,28 +160,41 @@ final class SnapshotUpload {
     }
   }
 
-  /** Adjacent blocks of a sink share one ranged read. The sort is stable. */
-  private void listOutputBlocks(JobGraph graph) {
-    for (TaggedOutput output :
-        snapshot.outputs().stream()
-            .sorted(Comparator.comparingInt(tagged -> tagged.block().sinkIndex()))
-            .toList()) {
+  private void listCopiedBlocks(List<SinkBlock> sinkBlocks) throws IOException {
+    for (ObjectPart part : parts) {
+      for (BlockEntry entry : part.listBlocks()) {
+        var block =
+            new Block(entry.rawSizeBytes(), objectWriter -> objectWriter.copyBlock(part, entry));
+        if (entry.kind() == BlockEntry.Kind.OUTPUT) {
+          sinkBlocks.add(new SinkBlock(entry.name(), entry.barrierCheckpointId(), block));
+        } else {
+          blocks.add(block);
+        }
+      }
+    }
+  }
+
+  private List<SinkBlock> listOutputBlocks(JobGraph graph) {
+    List<SinkBlock> sinkBlocks = new ArrayList<>();
+    for (TaggedOutput output : snapshot.outputs()) {
       OutputBlock block = output.block();
       String sink =
           block.hasRejectedRecords()
               ? OutputRecords.REJECTED_SINK
               : graph.sinks().get(block.sinkIndex()).name();
-      blocks.add(
-          new Block(
-              block.records().length,
-              objectWriter ->
-                  objectWriter.writeOutputBlock(
-                      sink,
-                      output.checkpointId().value(),
-                      block.recordCount(),
-                      BlockContent.wrapArray(block.records()),
-                      block.records().length)));
+      BlockWriter blockWriter =
+          objectWriter ->
+              objectWriter.writeOutputBlock(
+                  sink,
+                  output.checkpointId().value(),
+                  block.recordCount(),
+                  BlockContent.wrapArray(block.records()),
+                  block.records().length);
+      sinkBlocks.add(
+          new SinkBlock(
+              sink, output.checkpointId().value(), new Block(block.records().length, blockWriter)));
     }
+    return sinkBlocks;
   }
 
   private void checkNotCancelled() {

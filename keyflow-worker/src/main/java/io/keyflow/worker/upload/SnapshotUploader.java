@@ -4,6 +4,8 @@ import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import io.keyflow.api.connector.CheckpointStore;
 import io.keyflow.api.graph.JobGraph;
+import io.keyflow.checkpoint.ObjectPart;
+import io.keyflow.protocol.backup.LogPart;
 import io.keyflow.protocol.control.CheckpointAcknowledgement;
 import io.keyflow.protocol.control.CheckpointDecline;
 import io.keyflow.protocol.control.CheckpointProgress;
@@ -50,6 +52,7 @@ public final class SnapshotUploader {
   private final List<BlockOrder> blockOrders;
   private final LongSupplier stateBytes;
   private final Consumer<WorkerMessage> leader;
+  private final boolean isCompaction;
   private final Timer uploadTimer;
   private final Counter uploadedBytes;
   private final Counter failureCount;
@@ -62,18 +65,21 @@ public final class SnapshotUploader {
   private Scheduler.Cancellable stepTimer = () -> {};
   private @Nullable WorkerMessage latestAcknowledgement;
 
+  /** {@code isCompaction} is for the snapshots beside the entries of the checkpoint log. */
   public SnapshotUploader(
       NodeEnvironment environment,
       Scheduler controlExecutor,
       CheckpointStore store,
       JobGraph graph,
       LongSupplier stateBytes,
-      Consumer<WorkerMessage> leader) {
+      Consumer<WorkerMessage> leader,
+      boolean isCompaction) {
+    this.isCompaction = isCompaction;
     this.environment = environment;
     this.controlExecutor = controlExecutor;
     this.store = store;
     this.graph = graph;
-    blockOrders = graph.stages().stream().map(_ -> new BlockOrder()).toList();
+    blockOrders = createBlockOrders(graph);
     this.stateBytes = stateBytes;
     this.leader = leader;
     MeterRegistry meters = environment.getMeterRegistry();
@@ -98,10 +104,44 @@ public final class SnapshotUploader {
    */
   public void uploadSnapshot(
       WorkerSnapshot snapshot, String objectName, Duration delay, Duration spread) {
+    queueUpload(new SnapshotUpload(snapshot, List.of(), objectName, blockOrders), delay, spread);
+  }
+
+  /** Like {@link #uploadSnapshot}, at once and with the blocks of other workers. */
+  void uploadEntry(WorkerSnapshot entry, List<ObjectPart> parts, String objectName) {
+    queueUpload(
+        new SnapshotUpload(entry, parts, objectName, blockOrders), Duration.ZERO, Duration.ZERO);
+  }
+
+  /** Takes ownership of {@code entry}, and passes it to {@code receiver} as an object in memory. */
+  void encodePart(WorkerSnapshot entry, String objectName, Consumer<LogPart> receiver) {
+    environment.callBlocking(
+        () -> {
+          // The orders of this uploader can be in use by an upload that hangs.
+          var upload = new SnapshotUpload(entry, List.of(), objectName, createBlockOrders(graph));
+          var buffer = new ObjectPart.Buffer();
+          boolean isFinished = false;
+          while (!isFinished) {
+            isFinished = upload.writeNextBlocks(_ -> buffer, graph);
+          }
+          LogPart.Builder part = LogPart.newBuilder().setCheckpointId(entry.checkpointId().value());
+          upload.getObject().ifPresent(part::setObject);
+          return part.setContent(buffer.getContent()).build();
+        },
+        controlExecutor,
+        receiver,
+        failure -> declineCheckpoint(entry, failure));
+  }
+
+  private static List<BlockOrder> createBlockOrders(JobGraph graph) {
+    return graph.stages().stream().map(_ -> new BlockOrder()).toList();
+  }
+
+  private void queueUpload(SnapshotUpload upload, Duration delay, Duration spread) {
     cancelUploads(_ -> true);
     waitingDelay = delay;
     waitingSpread = spread;
-    waiting = new SnapshotUpload(snapshot, objectName, blockOrders);
+    waiting = upload;
     startNextUpload();
   }
 
@@ -144,7 +184,7 @@ public final class SnapshotUploader {
     delayedStep =
         () ->
             environment.callBlocking(
-                () -> upload.writeNextBlocks(store, graph),
+                () -> upload.writeNextBlocks(store::createObject, graph),
                 controlExecutor,
                 isFinished -> {
                   if (isFinished) {
@@ -190,6 +230,7 @@ public final class SnapshotUploader {
                     WorkerMessage.newBuilder()
                         .setCheckpointProgress(
                             CheckpointProgress.newBuilder()
+                                .setCompaction(isCompaction)
                                 .setAttempt(awaited.attempt().value())
                                 .setCheckpointId(awaited.checkpointId().value()))
                         .build());
@@ -207,11 +248,13 @@ public final class SnapshotUploader {
     startNextUpload();
   }
 
-  private void acknowledgeCheckpoint(
+  /** Without {@code object}, the worker has no blocks or its writer has them. */
+  void acknowledgeCheckpoint(
       WorkerSnapshot snapshot, Optional<CheckpointObject> object, long startNanos) {
     long uploadNanos = environment.getClock().getElapsedNanos() - startNanos;
     CheckpointAcknowledgement.Builder acknowledgement =
         CheckpointAcknowledgement.newBuilder()
+            .setCompaction(isCompaction)
             .setAttempt(snapshot.attempt().value())
             .setCheckpointId(snapshot.checkpointId().value())
             .setInput(snapshot.input())
@@ -227,11 +270,11 @@ public final class SnapshotUploader {
     environment
         .getEventLog()
         .recordEvent(
-            "checkpoint_acknowledged",
+            isCompaction ? "snapshot_acknowledged" : "checkpoint_acknowledged",
             Map.of(
                 "attempt", snapshot.attempt().value(),
                 "checkpoint_id", snapshot.checkpointId().value(),
-                "base_checkpoint_id", snapshot.baseCheckpointId().value(),
+                "base_checkpoint_id", snapshot.savePlan().baseCheckpointId().value(),
                 "object_name", acknowledgement.getObject().getName(),
                 "size_bytes", sizeBytes));
     latestAcknowledgement =
@@ -248,7 +291,7 @@ public final class SnapshotUploader {
     environment
         .getEventLog()
         .recordEvent(
-            "checkpoint_declined",
+            isCompaction ? "snapshot_declined" : "checkpoint_declined",
             Map.of(
                 "attempt",
                 snapshot.attempt().value(),
@@ -260,6 +303,7 @@ public final class SnapshotUploader {
         WorkerMessage.newBuilder()
             .setCheckpointDecline(
                 CheckpointDecline.newBuilder()
+                    .setCompaction(isCompaction)
                     .setAttempt(snapshot.attempt().value())
                     .setCheckpointId(snapshot.checkpointId().value())
                     .setMessage(message))

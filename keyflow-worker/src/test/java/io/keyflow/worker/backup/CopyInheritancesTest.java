@@ -55,6 +55,9 @@ class CopyInheritancesTest {
 
   private static final class FakeLoader implements CopyLoader {
     @Override
+    public void releaseDeltasUpTo(long checkpointId) {}
+
+    @Override
     public DetachedKeyGroup createCopy(int keyGroup) {
       return new FakeCopy(new ArrayList<>());
     }

@@ -6,12 +6,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.keyflow.api.connector.CheckpointStore;
 import io.keyflow.api.evolution.StageSchema;
 import io.keyflow.operators.view.ViewReader;
+import io.keyflow.protocol.backup.LogPart;
 import io.keyflow.protocol.control.Assignment;
 import io.keyflow.protocol.control.BackupPlan;
 import io.keyflow.protocol.control.HeldEventsRequest;
 import io.keyflow.protocol.control.HeldEventsResponse;
 import io.keyflow.protocol.control.ReplicationAcknowledgement;
 import io.keyflow.protocol.control.WaitCondition;
+import io.keyflow.protocol.control.WorkerDescriptor;
 import io.keyflow.protocol.control.WorkerStatistics;
 import io.keyflow.protocol.id.AttemptId;
 import io.keyflow.protocol.id.CheckpointId;
@@ -20,10 +22,12 @@ import io.keyflow.protocol.manifest.SplitPosition;
 import io.keyflow.protocol.rejected.Resubmission;
 import io.keyflow.state.DetachedKeyGroup;
 import io.keyflow.worker.backup.Backups;
+import io.keyflow.worker.backup.LogParts;
 import io.keyflow.worker.dataflow.CatchUpSample;
 import io.keyflow.worker.dataflow.Dataflow;
 import io.keyflow.worker.dataflow.DataflowPlan;
 import io.keyflow.worker.dataflow.Handoff;
+import io.keyflow.worker.shuffle.SavePlan;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
@@ -32,6 +36,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.IntFunction;
 
@@ -138,8 +143,7 @@ final class FakeDataflow implements Dataflow {
   }
 
   @Override
-  public void triggerCheckpoint(
-      AttemptId attempt, CheckpointId checkpointId, CheckpointId baseCheckpointId) {}
+  public void triggerCheckpoint(AttemptId attempt, CheckpointId checkpointId, SavePlan savePlan) {}
 
   @Override
   public void abortCheckpoint(AttemptId attempt, CheckpointId checkpointId) {}
@@ -148,8 +152,35 @@ final class FakeDataflow implements Dataflow {
   public void completeCheckpoint(CheckpointId checkpointId) {}
 
   @Override
+  public void completeSnapshot(CheckpointId checkpointId) {}
+
+  @Override
+  public boolean isSnapshotRequested() {
+    return false;
+  }
+
+  @Override
+  public boolean hasUnsavedOutput() {
+    return false;
+  }
+
+  @Override
+  public LogParts getLogParts() {
+    return new LogParts() {
+      @Override
+      public void sendPart(WorkerDescriptor writer, LogPart part, Runnable onReceived) {}
+
+      @Override
+      public void setReceiver(BiConsumer<Long, LogPart> receiver) {}
+    };
+  }
+
+  @Override
   public Backups getBackups() {
     return new Backups() {
+      @Override
+      public void releaseDeltasUpTo(CheckpointId checkpointId) {}
+
       @Override
       public void applyPlan(BackupPlan plan) {}
 

@@ -15,6 +15,7 @@ import io.keyflow.protocol.manifest.InputPosition;
 import io.keyflow.state.SnapshotBlock;
 import io.keyflow.state.StateSnapshot;
 import io.keyflow.worker.dataflow.WorkerSnapshot;
+import io.keyflow.worker.shuffle.SavePlan;
 import io.keyflow.worker.task.OutputBlock;
 import io.keyflow.worker.task.TaggedOutput;
 import java.io.IOException;
@@ -131,6 +132,7 @@ class WorkerUploadTest {
                     .setAttempt(1)
                     .setCheckpointId(1)
                     .setBaseCheckpointId(0)
+                    .setSnapshotBaseId(0)
                     .setUploadSpreadMillis(1000)));
 
     takeSnapshot(1);
@@ -169,9 +171,10 @@ class WorkerUploadTest {
             new WorkerSnapshot(
                 new AttemptId(1),
                 new CheckpointId(checkpointId),
-                CheckpointId.INITIAL,
+                SavePlan.ofSnapshot(CheckpointId.INITIAL),
                 new BitSet(),
                 List.of(List.of(state)),
+                List.of(),
                 InputPosition.getDefaultInstance(),
                 List.of(new TaggedOutput(new CheckpointId(checkpointId), rejected)),
                 0,

@@ -7,6 +7,7 @@ import io.keyflow.protocol.control.AttemptFailure;
 import io.keyflow.protocol.control.WaitCondition;
 import io.keyflow.protocol.id.AttemptId;
 import io.keyflow.protocol.id.CheckpointId;
+import io.keyflow.worker.shuffle.SavePlan;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -111,7 +112,9 @@ record DataflowCheckpointTest(String exchange) {
           .getLast()
           .dataflow
           .triggerCheckpoint(
-              new AttemptId(cluster.attempt), new CheckpointId(checkpointId), CheckpointId.INITIAL);
+              new AttemptId(cluster.attempt),
+              new CheckpointId(checkpointId),
+              SavePlan.ofSnapshot(CheckpointId.INITIAL));
       cluster.advanceMillis(5000);
 
       assertAllEventsAppliedOnce(cluster);

@@ -20,6 +20,7 @@ import io.keyflow.testsupport.runtime.FaultPeriod;
 import io.keyflow.testsupport.runtime.SimulatedNetwork;
 import io.keyflow.testsupport.runtime.SimulatedProcess;
 import io.keyflow.testsupport.runtime.Timing;
+import io.keyflow.worker.shuffle.SavePlan;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -158,7 +159,9 @@ final class TestCluster implements AutoCloseable {
     checkpointId++;
     for (TestWorker worker : receivers) {
       worker.dataflow.triggerCheckpoint(
-          new AttemptId(attempt), new CheckpointId(checkpointId), baseCheckpointId);
+          new AttemptId(attempt),
+          new CheckpointId(checkpointId),
+          SavePlan.ofSnapshot(baseCheckpointId));
       advanceMillis(random.nextInt(4));
     }
     return checkpointId;

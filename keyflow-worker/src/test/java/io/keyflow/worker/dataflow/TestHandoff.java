@@ -6,6 +6,7 @@ import io.keyflow.protocol.id.CheckpointId;
 import io.keyflow.protocol.id.OwnershipEpoch;
 import io.keyflow.protocol.manifest.InputPosition;
 import io.keyflow.worker.backup.Backups;
+import io.keyflow.worker.shuffle.SavePlan;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
@@ -55,7 +56,7 @@ final class TestHandoff implements Handoff.Listener {
 
   void switchOwnership() {
     var barrierId = new CheckpointId(++cluster.checkpointId);
-    handoffs.forEach(handoff -> handoff.sendBarrier(barrierId, CheckpointId.NONE));
+    handoffs.forEach(handoff -> handoff.sendBarrier(barrierId, SavePlan.NONE));
     cluster.waitUntil(() -> transferredCount == handoffs.size());
     handoffs.forEach(Handoff::releaseKeyGroups);
     cluster.members = List.of(receiver);

@@ -45,6 +45,6 @@ class BarrierAlignerTest {
   }
 
   private static Barrier createBarrier(long checkpointId, long sourceTimeMillis) {
-    return new Barrier(new CheckpointId(checkpointId), CheckpointId.INITIAL, sourceTimeMillis);
+    return new Barrier(new CheckpointId(checkpointId), SavePlan.NONE, sourceTimeMillis);
   }
 }

@@ -32,7 +32,11 @@ class ShuffleCodecTest {
   void preservesCreditAndMarkers() throws IOException {
     Transfer transfer =
         createTransfer(
-            new Barrier(new CheckpointId(9), new CheckpointId(7), -5, 11),
+            new Barrier(
+                new CheckpointId(9),
+                new SavePlan(new CheckpointId(7), true, new CheckpointId(3)),
+                -5,
+                11),
             new Progress(new Watermark(12, false, -3, 13, 15, 11), true, -34, 56));
 
     assertThat(decodeMessage(encodeMessage(transfer))).isEqualTo(transfer);
@@ -81,7 +85,7 @@ class ShuffleCodecTest {
             new ShuffleMessage.Hello(1, 2),
             createTransfer(
                 createBatch(records),
-                new Barrier(new CheckpointId(2), new CheckpointId(1), Barrier.NO_INPUT),
+                new Barrier(new CheckpointId(2), SavePlan.NONE, Barrier.NO_INPUT),
                 Progress.INITIAL))
         .map(ShuffleCodecTest::encodeMessage);
   }

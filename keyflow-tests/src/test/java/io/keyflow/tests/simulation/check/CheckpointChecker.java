@@ -3,10 +3,12 @@ package io.keyflow.tests.simulation.check;
 import static java.util.stream.Collectors.toCollection;
 
 import io.keyflow.api.connector.CheckpointStore;
+import io.keyflow.checkpoint.ManifestStore;
 import io.keyflow.checkpoint.Savepoints;
 import io.keyflow.coordinator.metadata.MetadataQueries;
 import io.keyflow.protocol.control.WorkerAssignment;
 import io.keyflow.protocol.control.WorkerDescriptor;
+import io.keyflow.protocol.manifest.Manifest;
 import io.keyflow.protocol.manifest.StageWatermark;
 import io.keyflow.protocol.metadata.Attempt;
 import io.keyflow.protocol.metadata.ClusterMetadata;
@@ -16,6 +18,7 @@ import io.keyflow.protocol.metadata.ReplicatedCheckpoint;
 import io.keyflow.protocol.metadata.RetainedWorker;
 import io.keyflow.tests.simulation.workload.InputProducer;
 import io.keyflow.testsupport.runtime.EventQueue;
+import java.io.IOException;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -32,6 +35,7 @@ public final class CheckpointChecker {
   private final TimeChecker timeChecker;
   private final Set<Long> triggeredIds = new HashSet<>();
   private final Map<Long, Set<Object>> acknowledgedWorkers = new HashMap<>();
+  private final Map<Long, Set<String>> sendingWorkers = new HashMap<>();
   private final Map<Long, Set<String>> participants = new HashMap<>();
   private final Set<Long> abortedIds = new HashSet<>();
   private final Map<Long, Set<String>> objectNamesByCompletedId = new HashMap<>();
@@ -104,6 +108,15 @@ public final class CheckpointChecker {
     }
   }
 
+  /** The leader logs no acknowledgement of a worker that has sent its part to a writer (D4). */
+  public void recordWorkerEvent(long incarnation, String type, Map<String, ?> fields) {
+    if (type.equals("checkpoint_acknowledged") && "".equals(fields.get("object_name"))) {
+      sendingWorkers
+          .computeIfAbsent((Long) fields.get("checkpoint_id"), _ -> new HashSet<>())
+          .add("%016x".formatted(incarnation));
+    }
+  }
+
   public void checkCommit(ClusterMetadata next) {
     events.checkInvariant(
         next.getLastCheckpointId() >= committed.getLastCheckpointId(),
@@ -124,6 +137,19 @@ public final class CheckpointChecker {
         || next.getCheckpointsCount() > committed.getCheckpointsCount()) {
       checkCompletion(MetadataQueries.getDurableCheckpoint(next), previousId);
       checkWatermarks(next.getInput().getWatermarksList());
+    }
+    if (next.getCheckpointsCount() > 0
+        && MetadataQueries.getLatestSnapshotId(next)
+            .isAfter(MetadataQueries.getLatestSnapshotId(committed))
+        && MetadataQueries.getLatestSnapshot(next).getLogged()) {
+      CompletedCheckpoint entry = MetadataQueries.getLatestSnapshot(next);
+      objectNamesByCompletedId
+          .get(entry.getCheckpointId())
+          .addAll(
+              listObjectNames(
+                  entry.getSnapshotManifestName(),
+                  contentChecker.checkContent(
+                      entry.getSnapshotManifestName(), entry.getCheckpointId())));
     }
     if (next.getAttempt().getNumber() != committed.getAttempt().getNumber()) {
       long restoredId = next.getAttempt().getRestoreCheckpoint().getCheckpointId();
@@ -248,18 +274,31 @@ public final class CheckpointChecker {
         checkpoint.getAttempt() == attempt.getNumber()
             || id <= survivingIdLimits.get(checkpoint.getAttempt()),
         () -> "C2, M2: checkpoint " + id + " completed after an attempt had rolled it back");
+    Set<Object> acknowledged = new HashSet<>(acknowledgedWorkers.getOrDefault(id, Set.of()));
+    if (checkpoint.getLogged()) {
+      acknowledged.addAll(sendingWorkers.getOrDefault(id, Set.of()));
+    }
     events.checkInvariant(
-        acknowledgedWorkers
-            .getOrDefault(id, Set.of())
-            .containsAll(participants.getOrDefault(id, Set.of())),
+        acknowledged.containsAll(participants.getOrDefault(id, Set.of())),
         () -> "C2: checkpoint " + id + " completed without every acknowledgement");
-    Set<String> names = new HashSet<>(Set.of(checkpoint.getManifestName()));
+
     CheckpointContentChecker.Result result =
         contentChecker.checkContent(checkpoint.getManifestName(), id);
     contentChecker.checkOutputBarriers(result.manifest(), previousId);
     latestContent = result.content();
     timeChecker.checkCheckpoint(result.manifest(), result.timeoutEntries());
+    objectNamesByCompletedId.put(id, listObjectNames(checkpoint.getManifestName(), result));
+  }
+
+  private Set<String> listObjectNames(String manifestName, CheckpointContentChecker.Result result) {
+    Set<String> names = new HashSet<>(Set.of(manifestName));
     result.manifest().getObjectsList().forEach(object -> names.add(object.getName()));
-    objectNamesByCompletedId.put(id, names);
+    try {
+      Manifest stored = new ManifestStore(contentChecker.store()).readStoredManifest(manifestName);
+      names.add(stored.getParent().getName());
+    } catch (IOException e) {
+      throw new AssertionError("C2: %s is unreadable".formatted(manifestName), e);
+    }
+    return names;
   }
 }

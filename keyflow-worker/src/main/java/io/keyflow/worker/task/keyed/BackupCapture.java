@@ -64,8 +64,10 @@ final class BackupCapture {
     return new Capture(
         new SnapshotRequest(
             barrier.checkpointId().value(),
-            barrier.baseCheckpointId().value(),
-            barrier.isUploaded() ? SnapshotMode.INCREMENTAL : SnapshotMode.NONE,
+            barrier.savePlan().baseCheckpointId().value(),
+            barrier.savePlan().isLogged(),
+            barrier.savePlan().snapshotBaseId().value(),
+            barrier.savePlan().hasSnapshot() ? SnapshotMode.INCREMENTAL : SnapshotMode.NONE,
             needsChanges,
             selectSeeds(
                 feed.getUnseededKeyGroups(stageIndex), keyGroups, quota, feed.isInHandoff())),

@@ -306,6 +306,7 @@ final class KeyedEpoch<O> {
                       outputs,
                       definition.stageIndex(),
                       snapshot.stored(),
+                      snapshot.logged(),
                       barrierClocks,
                       durationNanos));
         });

@@ -64,7 +64,8 @@ final class KeyedHandoff {
 
   /** Stands for the barrier on a worker that joins, and so has neither state nor input. */
   void skipBarrier() {
-    var _ = operator.rollBack(barrierCheckpointId.getAsLong(), barrierCheckpointId.getAsLong());
+    var _ =
+        operator.rollBack(barrierCheckpointId.getAsLong(), nextPlan.durableCheckpointId().value());
     hasPassedBarrier = true;
   }
 

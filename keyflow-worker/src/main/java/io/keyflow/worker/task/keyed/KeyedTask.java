@@ -201,6 +201,10 @@ public final class KeyedTask<O> extends MailboxTask implements HeldEventHandler 
     postCommand(() -> operator.commit(checkpointId.value()));
   }
 
+  public void completeSnapshot(CheckpointId checkpointId) {
+    postCommand(() -> operator.completeSnapshot(checkpointId.value()));
+  }
+
   /**
    * Makes the task update {@link KeyedTaskStatistics#getStateStatistics} and {@link
    * KeyedTaskStatistics#getHeldSummary}.

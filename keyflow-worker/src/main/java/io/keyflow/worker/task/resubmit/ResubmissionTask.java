@@ -21,6 +21,7 @@ import io.keyflow.runtime.NodeEnvironment;
 import io.keyflow.worker.shuffle.Barrier;
 import io.keyflow.worker.shuffle.ChannelWriter;
 import io.keyflow.worker.shuffle.Progress;
+import io.keyflow.worker.shuffle.SavePlan;
 import io.keyflow.worker.shuffle.Watermark;
 import io.keyflow.worker.table.ReferenceTables;
 import io.keyflow.worker.task.MailboxTask;
@@ -113,21 +114,21 @@ public final class ResubmissionTask extends MailboxTask {
         });
   }
 
-  public void triggerCheckpoint(CheckpointId checkpointId, CheckpointId baseCheckpointId) {
+  public void triggerCheckpoint(CheckpointId checkpointId, SavePlan savePlan) {
     postCommand(
         () -> {
           if (current != null) {
-            current.takeSnapshot(new Barrier(checkpointId, baseCheckpointId, Barrier.NO_INPUT));
+            current.takeSnapshot(new Barrier(checkpointId, savePlan, Barrier.NO_INPUT));
           }
         });
   }
 
   /** Sends a handoff's barrier, and reads no more until the next {@link #startAttempt}. */
-  public void finishEpoch(CheckpointId checkpointId, CheckpointId baseCheckpointId) {
+  public void finishEpoch(CheckpointId checkpointId, SavePlan savePlan) {
     postCommand(
         () -> {
           if (current != null) {
-            current.takeSnapshot(new Barrier(checkpointId, baseCheckpointId, Barrier.NO_INPUT));
+            current.takeSnapshot(new Barrier(checkpointId, savePlan, Barrier.NO_INPUT));
             current = null;
             readFailure = null;
           }

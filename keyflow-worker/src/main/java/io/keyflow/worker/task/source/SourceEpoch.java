@@ -16,6 +16,7 @@ import io.keyflow.worker.shuffle.PauseRequest;
 import io.keyflow.worker.shuffle.PollSchedule;
 import io.keyflow.worker.shuffle.Progress;
 import io.keyflow.worker.shuffle.Rounds;
+import io.keyflow.worker.shuffle.SavePlan;
 import io.keyflow.worker.shuffle.Watermark;
 import io.keyflow.worker.table.ReferenceTables;
 import io.keyflow.worker.task.OutputQuota;
@@ -356,10 +357,10 @@ final class SourceEpoch<T> {
    * but waits for the {@link Redelivery} after an abandoned call. {@code onSent} follows the
    * barrier.
    */
-  void takeSnapshot(CheckpointId checkpointId, CheckpointId baseCheckpointId, Runnable onSent) {
+  void takeSnapshot(CheckpointId checkpointId, SavePlan savePlan, Runnable onSent) {
     deferredSnapshot = null;
     if (splits.stream().anyMatch(split -> split.getRedelivery().hasProcessedRecords())) {
-      deferredSnapshot = () -> takeSnapshot(checkpointId, baseCheckpointId, onSent);
+      deferredSnapshot = () -> takeSnapshot(checkpointId, savePlan, onSent);
       return;
     }
     List<SplitPosition> positions = listPositions();
@@ -374,7 +375,7 @@ final class SourceEpoch<T> {
     eventTime = computeEventTime();
     writeProgress();
     flushOutput();
-    var barrier = new Barrier(checkpointId, baseCheckpointId, sourceTime, jobTime);
+    var barrier = new Barrier(checkpointId, savePlan, sourceTime, jobTime);
     epoch
         .listener()
         .onSnapshot(new TaskSnapshot.OfSource(barrier, output.writeBarrier(barrier), positions));

@@ -15,6 +15,7 @@ import io.keyflow.protocol.manifest.SplitPosition;
 import io.keyflow.runtime.Clock;
 import io.keyflow.worker.shuffle.ChannelWriter;
 import io.keyflow.worker.shuffle.Progress;
+import io.keyflow.worker.shuffle.SavePlan;
 import io.keyflow.worker.table.ReferenceTables;
 import io.keyflow.worker.task.HeldEventHandler;
 import io.keyflow.worker.task.MailboxTask;
@@ -177,12 +178,12 @@ public final class SourceTask<T> extends MailboxTask implements HeldEventHandler
     postCommand(() -> retainedBatches.completeCheckpoint(checkpointId));
   }
 
-  public void triggerCheckpoint(CheckpointId checkpointId, CheckpointId baseCheckpointId) {
+  public void triggerCheckpoint(CheckpointId checkpointId, SavePlan savePlan) {
     postCommand(
         () -> {
           discardPrefetch(); // The leader starts no barrier while it has suspects.
           if (current != null) {
-            current.takeSnapshot(checkpointId, baseCheckpointId, () -> {});
+            current.takeSnapshot(checkpointId, savePlan, () -> {});
           }
         });
   }
@@ -208,7 +209,7 @@ public final class SourceTask<T> extends MailboxTask implements HeldEventHandler
   }
 
   /** Sends a handoff's barrier, and reads no more until the next {@link #startAttempt}. */
-  public void finishEpoch(CheckpointId checkpointId, CheckpointId baseCheckpointId) {
+  public void finishEpoch(CheckpointId checkpointId, SavePlan savePlan) {
     epochChangeCount++;
     postCommand(
         () -> {
@@ -216,7 +217,7 @@ public final class SourceTask<T> extends MailboxTask implements HeldEventHandler
           if (current != null) {
             current.takeSnapshot(
                 checkpointId,
-                baseCheckpointId,
+                savePlan,
                 () -> {
                   current = null;
                   oldestJob = null;

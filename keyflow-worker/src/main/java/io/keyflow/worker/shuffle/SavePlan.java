@@ -1,0 +1,42 @@
+package io.keyflow.worker.shuffle;
+
+import io.keyflow.protocol.control.TriggerCheckpoint;
+import io.keyflow.protocol.id.CheckpointId;
+
+/**
+ * What the workers write to the checkpoint store at one barrier.
+ *
+ * @param baseCheckpointId the latest durable checkpoint, or NONE if this one is only replicated
+ * @param isLogged whether the checkpoint is an entry of the checkpoint log
+ * @param snapshotBaseId the snapshot on which this barrier's snapshot builds, or NONE if it has
+ *     none
+ */
+public record SavePlan(
+    CheckpointId baseCheckpointId, boolean isLogged, CheckpointId snapshotBaseId) {
+  public static final SavePlan NONE = ofSnapshot(CheckpointId.NONE);
+
+  /** Returns the plan of a snapshot that directly follows another. */
+  public static SavePlan ofSnapshot(CheckpointId baseCheckpointId) {
+    return new SavePlan(baseCheckpointId, false, baseCheckpointId);
+  }
+
+  public static SavePlan fromTrigger(TriggerCheckpoint trigger) {
+    return trigger.hasBaseCheckpointId()
+        ? new SavePlan(
+            new CheckpointId(trigger.getBaseCheckpointId()),
+            trigger.getLogged(),
+            trigger.hasSnapshotBaseId()
+                ? new CheckpointId(trigger.getSnapshotBaseId())
+                : CheckpointId.NONE)
+        : NONE;
+  }
+
+  /** Returns whether the checkpoint is uploaded, and not only replicated. */
+  public boolean isUploaded() {
+    return !baseCheckpointId.equals(CheckpointId.NONE);
+  }
+
+  public boolean hasSnapshot() {
+    return !snapshotBaseId.equals(CheckpointId.NONE);
+  }
+}
