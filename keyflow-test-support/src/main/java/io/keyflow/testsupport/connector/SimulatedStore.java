@@ -36,6 +36,8 @@ public final class SimulatedStore implements CheckpointStore {
   private final FaultPeriod stall;
   private Consumer<String> deletionListener = _ -> {};
   private Consumer<String> readListener = _ -> {};
+  private Consumer<String> writeListener = _ -> {};
+  private String slowNameSuffix = "";
   private Duration uploadDuration = Duration.ZERO;
   private Duration readDuration = Duration.ZERO;
   private long writtenBytes;
@@ -107,7 +109,18 @@ public final class SimulatedStore implements CheckpointStore {
 
   /** Makes each upload through this view take {@code duration}, with progress in every second. */
   public void setUploadDuration(Duration duration) {
+    setUploadDuration("", duration);
+  }
+
+  /** Like {@link #setUploadDuration(Duration)}, only for the names that end with {@code suffix}. */
+  public void setUploadDuration(String suffix, Duration duration) {
+    slowNameSuffix = suffix;
     uploadDuration = duration;
+  }
+
+  /** Reports the name of each object that this store or a node's view of it commits. */
+  public void setWriteListener(Consumer<String> listener) {
+    writeListener = listener;
   }
 
   /** Makes each read of a range through this view take {@code duration}. */
@@ -142,11 +155,12 @@ public final class SimulatedStore implements CheckpointStore {
       @Override
       public void commit() throws IOException {
         startRequest();
-        for (long seconds = uploadDuration.toSeconds(); seconds > 0; seconds--) {
+        for (long seconds = name.endsWith(slowNameSuffix) ? uploadDuration.toSeconds() : 0; seconds > 0; seconds--) {
           writtenBytes++;
           events.runFor(Duration.ofSeconds(1));
         }
         objects.put(name, content.toByteArray());
+        (parent == null ? writeListener : parent.writeListener).accept(name);
         intermittentErrors.injectFailure(
             ERROR_PROBABILITY, "the reply to a successful write was lost");
       }

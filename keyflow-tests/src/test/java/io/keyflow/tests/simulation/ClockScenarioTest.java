@@ -14,10 +14,7 @@ class ClockScenarioTest extends SimulationScenario {
   /** Survivors replay records from memory, which keep the job time of the first attempt. */
   @Test
   void expiresNoKeyWhenTheLeadersClockJumpsBeforeTheFirstCheckpoint() {
-    createCluster(new ClusterSpec(3, 1, 4, new JobShape(false, false, false), Map.of()));
-    driver.waitUntilServing(1);
-    runForSeconds(3);
-    assertThat(getLatestCheckpointId()).isZero();
+    createCluster(new ClusterSpec(3, 1, 4, new JobShape(false, false, false), NO_LOG)); driver.waitUntilServing(1); runForSeconds(3); assertThat(getLatestCheckpointId()).isZero();
 
     cluster.getLeader().getProcess().getClock().setWallOffset(Duration.ofDays(2));
     getWorker(0).getProcess().loseMachine();

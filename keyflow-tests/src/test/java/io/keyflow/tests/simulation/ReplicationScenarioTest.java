@@ -63,8 +63,7 @@ class ReplicationScenarioTest extends SimulationScenario {
   }
 
   @Test
-  void reportsAndPublishesNothingAsSavedUntilACheckpointIsDurable() {
-    startProtectedCluster(3);
+  void reportsAndPublishesNothingAsSavedUntilACheckpointIsDurable() { startProtectedCluster(3, NO_LOG);
     cluster.getWorkers().forEach(worker -> worker.getStore().getFullDisk().activateFor(PERMANENT));
     long durableId = getLatestCheckpointId();
     long replicatedId = getReplicatedCheckpointId();
@@ -172,8 +171,7 @@ class ReplicationScenarioTest extends SimulationScenario {
   }
 
   @Test
-  void replacesAnUploadThatALostWorkerHadNotFinished() {
-    startProtectedCluster(4);
+  void replacesAnUploadThatALostWorkerHadNotFinished() { startProtectedCluster(4, NO_LOG);
     long durableId = getLatestCheckpointId();
     driver.waitUntil(
         () -> "the replication of an uploaded checkpoint",
@@ -195,8 +193,7 @@ class ReplicationScenarioTest extends SimulationScenario {
   }
 
   @Test
-  void completesNoCheckpointThatASlowBackupHasNotConfirmed() {
-    startProtectedCluster(4);
+  void completesNoCheckpointThatASlowBackupHasNotConfirmed() { startProtectedCluster(4, NO_LOG);
     cluster
         .getNetwork()
         .blockServer(getFirstBackup(getWorker(0)).getTransferEndpoint(), Duration.ofSeconds(2));
@@ -212,8 +209,7 @@ class ReplicationScenarioTest extends SimulationScenario {
   }
 
   @Test
-  void continuesWithoutAnUnreachableBackupAndSeedsItAgain() {
-    startProtectedCluster(4);
+  void continuesWithoutAnUnreachableBackupAndSeedsItAgain() { startProtectedCluster(4, NO_LOG);
     events.scheduleRepeatedly(
         () -> Duration.ofMillis(10),
         () -> assertThat(cluster.isServing() || !getWorker(0).getProcess().isAlive()).isTrue());
@@ -357,7 +353,11 @@ class ReplicationScenarioTest extends SimulationScenario {
   }
 
   private void startProtectedCluster(int workerCount) {
-    startCluster(workerCount);
+    startProtectedCluster(workerCount, Map.of());
+  }
+
+  private void startProtectedCluster(int workerCount, Map<String, String> settings) {
+    startCluster(workerCount, 1, settings);
     waitUntilProtected();
   }
 

@@ -1,4 +1,6 @@
 package io.keyflow.tests.simulation;
+import java.util.HashMap;
+import io.keyflow.protocol.id.CheckpointId;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -29,6 +31,9 @@ abstract class SimulationScenario {
   /** A lease that outlasts every eviction and every replay. */
   static final Map<String, String> LONG_LEASE = Map.of("lease.timeout", "2s");
 
+  /** Only snapshots are saved, so a script has ten seconds between two durable checkpoints. */
+  static final Map<String, String> NO_LOG = Map.of("checkpoint.save-interval", "24h");
+
   /** Every recovery restores the durable checkpoint, as a fallback does. */
   static final Map<String, String> NO_BACKUPS = Map.of("checkpoint.backups", "false");
 
@@ -48,12 +53,19 @@ abstract class SimulationScenario {
     startCluster(workerCount, 1, Map.of());
   }
 
-  /** Starts a cluster and runs it until its first periodic checkpoint has completed. */
+  /** Starts a cluster and runs it until its first periodic snapshot has completed. */
   void startCluster(int workerCount, int workersPerMachine, Map<String, String> settings) {
     createCluster(
         new ClusterSpec(workerCount, workersPerMachine, 4, JobShape.ALL_FEATURES, settings));
     driver.waitUntilServing(1);
-    driver.waitForCheckpoint();
+ waitForSnapshot();
+  }
+
+  /** Returns {@code settings} with {@link #NO_LOG}. */
+  static Map<String, String> disableLog(Map<String, String> settings) {
+    Map<String, String> merged = new HashMap<>(settings);
+    merged.putAll(NO_LOG);
+    return merged;
   }
 
   void createCluster(ClusterSpec spec) {
@@ -75,6 +87,14 @@ abstract class SimulationScenario {
 
   long getLatestCheckpointId() {
     return MetadataQueries.getDurableCheckpointId(cluster.getMetadata()).value();
+  }
+
+  /** Waits for a snapshot that completes after this call. */
+  void waitForSnapshot() {
+    CheckpointId previousId = MetadataQueries.getLatestSnapshotId(cluster.getMetadata());
+    driver.waitUntil(
+        () -> "a snapshot after " + previousId,
+        () -> MetadataQueries.getLatestSnapshotId(cluster.getMetadata()).isAfter(previousId));
   }
 
   SimulatedWorker getWorker(int index) {

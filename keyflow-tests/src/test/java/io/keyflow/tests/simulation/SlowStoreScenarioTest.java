@@ -16,7 +16,7 @@ class SlowStoreScenarioTest extends SimulationScenario {
 
   @Test
   void completesACheckpointWhoseUploadOutlastsTheTimeout() {
-    startCluster(3, 1, Map.of("checkpoint.timeout", "20s"));
+    startCluster(3, 1, disableLog(Map.of("checkpoint.timeout", "20s")));
 
     takeCheckpointWithSlowUpload(Duration.ofSeconds(70));
 
