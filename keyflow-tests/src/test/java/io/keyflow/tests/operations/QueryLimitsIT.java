@@ -94,7 +94,7 @@ class QueryLimitsIT {
             Map.of(
                 "job.jar", CounterCluster.writeJobJar(directory, ListJob.class).toString(),
                 "job.class-name", ListJob.class.getName(),
-                "checkpoint.interval", "1h"),
+                "checkpoint.interval", "1h", "checkpoint.save-interval", "1h"),
             new NodeCustomizer() {
               @Override
               public List<String> getJvmOptions(LocalNode node) {
