@@ -112,16 +112,16 @@ final class JobStarter {
   /**
    * Clients wait for a job that has run before, and late workers can join it by a handoff. So its
    * delay is proportional to the missing workers, and reaches the maximum when half are missing. A
-   * worker that the job had lost before its durable checkpoint does not count as missing. The last
-   * attempt gives no such count, because it shrinks while the nodes are stopped one by one.
+   * worker that the job had lost before its latest snapshot does not count as missing. The last
+   * attempt or entry of the checkpoint log gives no such count, because it shrinks while the nodes
+   * are stopped one by one.
    */
   private Duration computeIncompleteStartDelay(int workerCount, RecoveryConfig config) {
     if (context.getAttemptNumber().equals(AttemptId.NONE)
         || 2 * workerCount <= config.initialWorkerCount()) {
       return INCOMPLETE_START_DELAY;
     }
-    int previousCount =
-        MetadataQueries.getDurableCheckpoint(context.getMetadata()).getWorkerCount();
+    int previousCount = MetadataQueries.getLatestSnapshot(context.getMetadata()).getWorkerCount();
     int expectedCount =
         previousCount == 0
             ? config.initialWorkerCount()

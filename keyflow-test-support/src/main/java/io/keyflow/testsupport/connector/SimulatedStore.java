@@ -155,7 +155,9 @@ public final class SimulatedStore implements CheckpointStore {
       @Override
       public void commit() throws IOException {
         startRequest();
-        for (long seconds = name.endsWith(slowNameSuffix) ? uploadDuration.toSeconds() : 0; seconds > 0; seconds--) {
+        for (long seconds = name.endsWith(slowNameSuffix) ? uploadDuration.toSeconds() : 0;
+            seconds > 0;
+            seconds--) {
           writtenBytes++;
           events.runFor(Duration.ofSeconds(1));
         }

@@ -68,7 +68,12 @@ class OperatorProceduresIT {
 
   @Test
   void corruptLatestCheckpointWaitsForAnEarlierOneOrAnEmptyState() throws Exception {
-    try (var cluster = new CounterCluster(directory, 1, 1, Map.of("checkpoint.interval", "1h", "checkpoint.save-interval", "1h"));
+    try (var cluster =
+            new CounterCluster(
+                directory,
+                1,
+                1,
+                Map.of("checkpoint.interval", "1h", "checkpoint.save-interval", "1h"));
         var traffic = new CounterTraffic(cluster.getBootstrapServers())) {
       long intactId = checkpointNewEvents(cluster, traffic, 0);
       long corruptId = checkpointNewEvents(cluster, traffic, 1);
@@ -165,7 +170,12 @@ class OperatorProceduresIT {
 
   @Test
   void readsPartitionsAddedWhileRunningAndWhileStopped() throws Exception {
-    try (var cluster = new CounterCluster(directory, 1, 1, Map.of("checkpoint.interval", "1h", "checkpoint.save-interval", "1h"));
+    try (var cluster =
+            new CounterCluster(
+                directory,
+                1,
+                1,
+                Map.of("checkpoint.interval", "1h", "checkpoint.save-interval", "1h"));
         var traffic = new CounterTraffic(cluster.getBootstrapServers())) {
       traffic.getInputTopic().increasePartitionCount(3);
       traffic.produceEvents(2);

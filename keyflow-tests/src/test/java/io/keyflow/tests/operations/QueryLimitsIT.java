@@ -92,9 +92,14 @@ class QueryLimitsIT {
             1,
             1,
             Map.of(
-                "job.jar", CounterCluster.writeJobJar(directory, ListJob.class).toString(),
-                "job.class-name", ListJob.class.getName(),
-                "checkpoint.interval", "1h", "checkpoint.save-interval", "1h"),
+                "job.jar",
+                CounterCluster.writeJobJar(directory, ListJob.class).toString(),
+                "job.class-name",
+                ListJob.class.getName(),
+                "checkpoint.interval",
+                "1h",
+                "checkpoint.save-interval",
+                "1h"),
             new NodeCustomizer() {
               @Override
               public List<String> getJvmOptions(LocalNode node) {

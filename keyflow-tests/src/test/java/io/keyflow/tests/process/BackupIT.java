@@ -24,10 +24,16 @@ class BackupIT {
    */
   private static final Map<String, String> SETTINGS =
       Map.of(
-          "checkpoint.interval", "1h", "checkpoint.save-interval", "1h",
-          "recovery.join-delay", "300ms",
-          "recovery.probe-timeout", "10s",
-          "recovery.eviction-timeout", "10s");
+          "checkpoint.interval",
+          "1h",
+          "checkpoint.save-interval",
+          "1h",
+          "recovery.join-delay",
+          "300ms",
+          "recovery.probe-timeout",
+          "10s",
+          "recovery.eviction-timeout",
+          "10s");
 
   @Test
   void restoresAReplicatedCheckpointWithoutTheStore(@TempDir(cleanup = ON_SUCCESS) Path directory)

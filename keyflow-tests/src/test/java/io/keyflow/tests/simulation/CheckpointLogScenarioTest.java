@@ -1,28 +1,30 @@
 package io.keyflow.tests.simulation;
-import java.util.ArrayList;
-import io.keyflow.protocol.manifest.CheckpointObject;
-import io.keyflow.tests.simulation.cluster.ClusterSpec;
-import io.keyflow.protocol.metadata.CompletedCheckpoint;
-import org.junit.jupiter.params.provider.CsvSource;
-import java.time.Duration;
-import java.io.IOException;
-import java.util.stream.IntStream;
-import io.keyflow.tests.simulation.workload.JobShape;
-import io.keyflow.protocol.assignment.KeyGroupSets;
-import java.util.List;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
 import io.keyflow.checkpoint.ManifestStore;
-import java.util.Map;
-import io.keyflow.coordinator.metadata.MetadataQueries;
-import java.util.NavigableMap;
 import io.keyflow.checkpoint.ObjectNames;
-import org.junit.jupiter.params.ParameterizedTest;
+import io.keyflow.coordinator.metadata.MetadataQueries;
+import io.keyflow.protocol.assignment.KeyGroupSets;
+import io.keyflow.protocol.manifest.CheckpointObject;
+import io.keyflow.protocol.metadata.CompletedCheckpoint;
+import io.keyflow.tests.simulation.cluster.ClusterSpec;
 import io.keyflow.tests.simulation.cluster.SimulatedWorker;
+import io.keyflow.tests.simulation.workload.JobShape;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
-import java.util.TreeMap;
-import java.io.UncheckedIOException;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import static org.assertj.core.api.Assertions.assertThat;
 
 /** The invariants D1 to D4 of the checkpoint log. */
 class CheckpointLogScenarioTest extends SimulationScenario {
@@ -92,7 +94,9 @@ class CheckpointLogScenarioTest extends SimulationScenario {
     cluster.getWorkers().forEach(worker -> worker.getProcess().killProcess());
     cluster.getCoordinators().forEach(coordinator -> coordinator.getProcess().killProcess());
     runForSeconds(3);
-    cluster.getCoordinators().forEach(node -> cluster.startCoordinator(node.getProcess().getHost()));
+    cluster
+        .getCoordinators()
+        .forEach(node -> cluster.startCoordinator(node.getProcess().getHost()));
     IntStream.range(0, 3).forEach(cluster::startWorker);
     driver.waitUntil(() -> "the restart", () -> getAttempt() > 1 && cluster.isServing());
 
@@ -156,7 +160,8 @@ class CheckpointLogScenarioTest extends SimulationScenario {
     assertThat(retained.stream().filter(MetadataQueries::hasSnapshot)).hasSize(2);
     assertThat(retained.getFirst()).matches(MetadataQueries::hasSnapshot);
     assertThat(retained.size()).isBetween(11, 17);
-    assertThat(cluster.getStore().getObjectNames().stream().filter(name -> name.endsWith(".manifest")))
+    assertThat(
+            cluster.getStore().getObjectNames().stream().filter(name -> name.endsWith(".manifest")))
         .hasSameSizeAs(retained);
     // The oldest retained entry still needs the log before it.
     assertThat(cluster.getStore().getObjectNames().stream().filter(name -> name.endsWith(".log")))
@@ -170,7 +175,8 @@ class CheckpointLogScenarioTest extends SimulationScenario {
     long triggeredCount = cluster.getEventCount("checkpoint_triggered");
     cluster.getLeader().getStore().setUploadDuration(".manifest", Duration.ofSeconds(5));
     events.schedule(
-        Duration.ofSeconds(20), () -> cluster.getLeader().getStore().setUploadDuration(Duration.ZERO));
+        Duration.ofSeconds(20),
+        () -> cluster.getLeader().getStore().setUploadDuration(Duration.ZERO));
 
     runForSeconds(20);
 
@@ -202,7 +208,10 @@ class CheckpointLogScenarioTest extends SimulationScenario {
 
     runForSeconds(30);
 
-    assertThat(writtenNames).as("one for each snapshot").hasSize(3).allMatch(name -> name.endsWith(".manifest"));
+    assertThat(writtenNames)
+        .as("one for each snapshot")
+        .hasSize(3)
+        .allMatch(name -> name.endsWith(".manifest"));
   }
 
   @ParameterizedTest
@@ -236,7 +245,8 @@ class CheckpointLogScenarioTest extends SimulationScenario {
     createCluster(new ClusterSpec(20, 1, 4, JobShape.ALL_FEATURES, NO_BACKUPS));
     cluster
         .getWorkers()
-        .forEach(worker -> cluster.getNetwork().blockServer(worker.getTransferEndpoint(), PERMANENT));
+        .forEach(
+            worker -> cluster.getNetwork().blockServer(worker.getTransferEndpoint(), PERMANENT));
     driver.waitUntilServing(1);
 
     driver.verifyFinalState();
@@ -269,7 +279,9 @@ class CheckpointLogScenarioTest extends SimulationScenario {
 
     assertThat(computeLongestGap()).isLessThan(Duration.ofMillis(1500));
     // Retention later deletes each object with one more request.
-    assertThat(writtenNames.stream().filter(name -> name.endsWith(".log") || name.endsWith(".manifest")))
+    assertThat(
+            writtenNames.stream()
+                .filter(name -> name.endsWith(".log") || name.endsWith(".manifest")))
         .hasSizeBetween(2 * seconds, (seconds + 1) * MAX_WRITES_PER_SECOND / 2);
   }
 
@@ -305,7 +317,9 @@ class CheckpointLogScenarioTest extends SimulationScenario {
             assertThat(fields.get("snapshot")).as("the checkpoint is a snapshot").isEqualTo(false);
             try {
               objects.addAll(
-                  createManifestStore().readStoredManifest((String) fields.get("manifest")).getObjectsList());
+                  createManifestStore()
+                      .readStoredManifest((String) fields.get("manifest"))
+                      .getObjectsList());
             } catch (IOException e) {
               throw new UncheckedIOException(e);
             }
@@ -340,7 +354,8 @@ class CheckpointLogScenarioTest extends SimulationScenario {
 
   private void assertRestoredAnEntryShortlyBefore(long faultMillis) {
     long restoredId = cluster.getMetadata().getAttempt().getRestoreCheckpoint().getCheckpointId();
-    CompletedCheckpoint restored = MetadataQueries.findCheckpoint(cluster.getMetadata(), restoredId).orElseThrow();
+    CompletedCheckpoint restored =
+        MetadataQueries.findCheckpoint(cluster.getMetadata(), restoredId).orElseThrow();
     assertThat(MetadataQueries.hasSnapshot(restored)).isFalse();
     assertThat(faultMillis - restored.getTriggerTimeMillis()).isLessThan(1200);
   }

@@ -6,7 +6,6 @@ import io.keyflow.coordinator.status.WaitReason;
 import io.keyflow.tests.simulation.cluster.ClusterSpec;
 import io.keyflow.tests.simulation.workload.JobShape;
 import java.time.Duration;
-import java.util.Map;
 import org.junit.jupiter.api.Test;
 
 /** Job time under jumps of a wall clock (K6). */
@@ -14,7 +13,10 @@ class ClockScenarioTest extends SimulationScenario {
   /** Survivors replay records from memory, which keep the job time of the first attempt. */
   @Test
   void expiresNoKeyWhenTheLeadersClockJumpsBeforeTheFirstCheckpoint() {
-    createCluster(new ClusterSpec(3, 1, 4, new JobShape(false, false, false), NO_LOG)); driver.waitUntilServing(1); runForSeconds(3); assertThat(getLatestCheckpointId()).isZero();
+    createCluster(new ClusterSpec(3, 1, 4, new JobShape(false, false, false), NO_LOG));
+    driver.waitUntilServing(1);
+    runForSeconds(3);
+    assertThat(getLatestCheckpointId()).isZero();
 
     cluster.getLeader().getProcess().getClock().setWallOffset(Duration.ofDays(2));
     getWorker(0).getProcess().loseMachine();

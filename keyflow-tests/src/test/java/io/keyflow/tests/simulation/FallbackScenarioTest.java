@@ -129,7 +129,8 @@ class FallbackScenarioTest extends SimulationScenario {
   }
 
   private void startAheadOfDurableCheckpoint(Map<String, String> settings) {
-    startCluster(6, 1, disableLog(settings)); runForSeconds(6);
+    startCluster(6, 1, disableLog(settings));
+    runForSeconds(6);
   }
 
   private void killOwnerAndBackup() {

@@ -23,7 +23,7 @@ class LargeRestartScenarioTest extends SimulationScenario {
     driver.waitUntil(
         () -> "the recovery",
         () -> cluster.getMembers().size() == REMAINING_WORKER_COUNT && cluster.isServing());
-    driver.waitForCheckpoint();
+    waitForSnapshot();
     long attempt = getAttempt();
 
     cluster.getMembers().forEach(worker -> worker.getProcess().killProcess());

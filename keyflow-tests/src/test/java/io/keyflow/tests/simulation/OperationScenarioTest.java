@@ -46,9 +46,9 @@ class OperationScenarioTest extends SimulationScenario {
     startCluster(3);
     var producer = cluster.getProducer();
     long initialCount = producer.countMalformedRecords(producer.getEndOffsets());
-    long lastCheckpointId = getLatestCheckpointId() + 3;
+    long endNanos = events.getNowNanos() + Duration.ofSeconds(10).toNanos();
 
-    while (getLatestCheckpointId() < lastCheckpointId) {
+    while (events.getNowNanos() < endNanos) {
       events.runFor(Duration.ofMillis(20));
       assertThat(driver.getStatus().rejectedRecordCount())
           .isLessThanOrEqualTo(producer.countMalformedRecords(producer.getEndOffsets()));

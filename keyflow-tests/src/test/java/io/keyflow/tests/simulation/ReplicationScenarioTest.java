@@ -63,7 +63,8 @@ class ReplicationScenarioTest extends SimulationScenario {
   }
 
   @Test
-  void reportsAndPublishesNothingAsSavedUntilACheckpointIsDurable() { startProtectedCluster(3, NO_LOG);
+  void reportsAndPublishesNothingAsSavedUntilACheckpointIsDurable() {
+    startProtectedCluster(3, NO_LOG);
     cluster.getWorkers().forEach(worker -> worker.getStore().getFullDisk().activateFor(PERMANENT));
     long durableId = getLatestCheckpointId();
     long replicatedId = getReplicatedCheckpointId();
@@ -171,7 +172,8 @@ class ReplicationScenarioTest extends SimulationScenario {
   }
 
   @Test
-  void replacesAnUploadThatALostWorkerHadNotFinished() { startProtectedCluster(4, NO_LOG);
+  void replacesAnUploadThatALostWorkerHadNotFinished() {
+    startProtectedCluster(4, NO_LOG);
     long durableId = getLatestCheckpointId();
     driver.waitUntil(
         () -> "the replication of an uploaded checkpoint",
@@ -193,7 +195,8 @@ class ReplicationScenarioTest extends SimulationScenario {
   }
 
   @Test
-  void completesNoCheckpointThatASlowBackupHasNotConfirmed() { startProtectedCluster(4, NO_LOG);
+  void completesNoCheckpointThatASlowBackupHasNotConfirmed() {
+    startProtectedCluster(4, NO_LOG);
     cluster
         .getNetwork()
         .blockServer(getFirstBackup(getWorker(0)).getTransferEndpoint(), Duration.ofSeconds(2));
@@ -209,7 +212,8 @@ class ReplicationScenarioTest extends SimulationScenario {
   }
 
   @Test
-  void continuesWithoutAnUnreachableBackupAndSeedsItAgain() { startProtectedCluster(4, NO_LOG);
+  void continuesWithoutAnUnreachableBackupAndSeedsItAgain() {
+    startProtectedCluster(4, NO_LOG);
     events.scheduleRepeatedly(
         () -> Duration.ofMillis(10),
         () -> assertThat(cluster.isServing() || !getWorker(0).getProcess().isAlive()).isTrue());

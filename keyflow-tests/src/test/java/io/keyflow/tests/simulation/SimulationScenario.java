@@ -1,12 +1,11 @@
 package io.keyflow.tests.simulation;
-import java.util.HashMap;
-import io.keyflow.protocol.id.CheckpointId;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.keyflow.coordinator.metadata.MetadataQueries;
 import io.keyflow.coordinator.status.ClusterStatus;
 import io.keyflow.coordinator.status.WaitReason;
+import io.keyflow.protocol.id.CheckpointId;
 import io.keyflow.tests.simulation.cluster.ClusterDriver;
 import io.keyflow.tests.simulation.cluster.ClusterSpec;
 import io.keyflow.tests.simulation.cluster.SimulatedCluster;
@@ -15,6 +14,7 @@ import io.keyflow.tests.simulation.workload.JobShape;
 import io.keyflow.testsupport.runtime.EventQueue;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
@@ -58,7 +58,7 @@ abstract class SimulationScenario {
     createCluster(
         new ClusterSpec(workerCount, workersPerMachine, 4, JobShape.ALL_FEATURES, settings));
     driver.waitUntilServing(1);
- waitForSnapshot();
+    waitForSnapshot();
   }
 
   /** Returns {@code settings} with {@link #NO_LOG}. */
