@@ -292,14 +292,12 @@ final class BarrierLifecycle implements LeaderComponent {
     findUploadFailure(upload).ifPresent(cause -> failBarrier(barrier, cause));
     if (barrier.getPhase() == BarrierPhase.UPLOADING && logWriters.replaceFailedWorkers(upload)) {
       upload.recordReplacement();
+      Optional<String> decline = upload.findDeclineCause();
       failBarrier(
           barrier,
-          upload
-              .findDeclineCause()
-              .orElseGet(
-                  () ->
-                      upload.getObjects().describeMissingWorkers()
-                          + ", were late with their parts"));
+          decline.isPresent()
+              ? decline.get()
+              : upload.getObjects().describeMissingWorkers() + ", were late with their parts");
     }
     if (barrier.getPhase() != BarrierPhase.UPLOADING || !upload.getObjects().haveAllAnswered()) {
       return;

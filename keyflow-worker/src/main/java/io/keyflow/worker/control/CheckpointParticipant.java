@@ -27,6 +27,9 @@ import org.jspecify.annotations.Nullable;
  * <p>Thread ownership: the control thread.
  */
 final class CheckpointParticipant {
+  /** While entries follow each other, a report of unsaved output would only load the leader. */
+  private static final Duration LOG_IDLE_DELAY = Duration.ofSeconds(2);
+
   private final ControlContext context;
   private final SnapshotUploader uploader;
   private final LogEntryRouter logEntries;
@@ -34,6 +37,7 @@ final class CheckpointParticipant {
   private final OwnershipController ownership;
   private Duration uploadDelay = Duration.ZERO;
   private Duration uploadSpread = Duration.ZERO;
+  private long logIdleNanos = Long.MIN_VALUE;
   private long highestTriggerId;
   private long highestTriggerIdAtAnnouncement;
   private @Nullable WorkerMessage latestAcknowledgement;
@@ -61,6 +65,7 @@ final class CheckpointParticipant {
     SavePlan savePlan = SavePlan.fromTrigger(trigger);
     if (savePlan.isUploaded()) {
       logEntries.cancelEntries(checkpointId::isAfter);
+ logIdleNanos = savePlan.isLogged() ? getNowNanos() + LOG_IDLE_DELAY.toNanos() : logIdleNanos;
     }
     if (savePlan.hasSnapshot()) {
       compactionUploader.cancelUploads(checkpointId::isAfter);
@@ -155,7 +160,7 @@ final class CheckpointParticipant {
     report
         .setEarlierCheckpointId(highestTriggerIdAtAnnouncement)
         .setSnapshotRequested(context.dataflow().isSnapshotRequested())
-        .setHasUnsavedOutput(context.dataflow().hasUnsavedOutput());
+        .setHasUnsavedOutput(getNowNanos() >= logIdleNanos && context.dataflow().hasUnsavedOutput());
   }
 
   void cancelUploads() {
@@ -167,7 +172,11 @@ final class CheckpointParticipant {
     compactionUploader.cancelUploads(isCancelled);
   }
 
-  private void replicateSnapshot(WorkerSnapshot snapshot) {
+  private long getNowNanos() {
+ return context.environment().getClock().getElapsedNanos();
+ }
+
+ private void replicateSnapshot(WorkerSnapshot snapshot) {
     ReplicationAcknowledgement acknowledgement =
         ReplicationAcknowledgement.newBuilder()
             .setAttempt(snapshot.attempt().value())
