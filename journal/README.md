@@ -22,6 +22,7 @@ Each bug of 0.2.0 has a file of its own, which the table omits: `bug-NNN-*.md` b
 | | [restart](restart.md) | Restarts and fallbacks: waiting for workers, and reads from the store |
 | Jobs | [job-api](job-api.md) | Windows, watermarks, the Kafka sink, the file source and schema evolution |
 | | [clocks](clocks.md) | Event time and TTL under wrong clocks |
+| | [time-in-recoveries](time-in-recoveries.md) | One rule for timers and TTL, instead of replay clocks |
 | | [codecs](codecs.md) | JSON decoding and the binary form of records |
 | | [failing-source-records](failing-source-records.md) | Telling a bad record from a failing dependency, and where held source records are stored |
 | | [shared-decoding-rules](shared-decoding-rules.md) | One set of names and value rules for jobs, the client and the harness; the order of `keyflow produce` |

@@ -23,7 +23,7 @@ The TTL check accepts an absent key, and no run was made without a fault.
 | Date output by its own event | Not built. A later stage would reorder one key's output, such as a running count |
 | Defer every key | Chosen. It blocks no channel, and checkpoints contain the deferred events |
 
-**Cost:** Each replayed event of such a stage is stored and read once more, and each key's first call runs twice. `SnapshotTimes` has two more fields. Outside a fallback, reading the processing time sets a flag. Beyond [the limits](../docs/fallbacks.md#limits) the bug remains, as part of `fallback-unknown-times`.
+**Cost:** Each replayed event of such a stage is stored and read once more, and each key's first call runs twice. `SnapshotTimes` has two more fields. Outside a fallback, reading the processing time sets a flag. Beyond the limits the bug remains, as part of `fallback-unknown-times`.
 
 **Test:** `DataflowFallbackLaterStageTimerTest`, and `DataflowFallbackOrderTest` with random runs of up to three stages.
 

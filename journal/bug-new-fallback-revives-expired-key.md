@@ -6,7 +6,7 @@
 
 **Cause.** Job time continued from the durable checkpoint, and the replay is faster than the first run. Events before and after an expiry differ only in their side of a lost barrier, and the log had the offsets of the last barrier alone.
 
-**Fix.** The log keeps the offsets and clocks of every unsaved barrier, and [the replay runs under them](../docs/fallbacks.md). A key that seems expired before a call is deferred until all input has arrived, because an event in another split may have renewed it.
+**Fix.** The log keeps the offsets and clocks of every unsaved barrier, and the replay runs under them. A key that seems expired before a call is deferred until all input has arrived, because an event in another split may have renewed it.
 
 | Option | Result |
 |---|---|

@@ -1,6 +1,6 @@
 # Bug new: a fallback lacks the first times of calls
 
-**Found by** developers and independent testers (models). It is open as `fallback-unknown-times`, and [the docs](../docs/fallbacks.md#limits) list its cases.
+**Found by** developers and independent testers (models). It is open as `fallback-unknown-times`, and the docs list its cases.
 
 | Case | Attempt |
 |---|---|

@@ -48,8 +48,8 @@ public interface KeyedContext<O> extends StateReader {
   long getWatermark();
 
   /**
-   * Returns the worker's wall clock time or, in the replay of a fallback, about the call's first
-   * time.
+   * Returns the median of the coordinators' wall clocks. An event that a recovery applies again
+   * sees the present time.
    */
   long getProcessingTime();
 

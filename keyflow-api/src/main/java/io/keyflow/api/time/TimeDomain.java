@@ -6,6 +6,9 @@ public enum TimeDomain {
    * The stage's watermark. It advances only if the upstream sources declare an {@link EventTime}.
    */
   EVENT_TIME,
-  /** The worker's wall clock. Timers that became due during an outage fire after recovery. */
+  /**
+   * The cluster's wall clock. After an interruption, a timer fires once the input up to its
+   * timestamp has been applied.
+   */
   PROCESSING_TIME
 }

@@ -6,6 +6,7 @@ import io.keyflow.cli.Installation;
 import japicmp.cmp.JApiCmpArchive;
 import japicmp.cmp.JarArchiveComparator;
 import japicmp.cmp.JarArchiveComparatorOptions;
+import japicmp.model.AccessModifier;
 import japicmp.model.JApiBehavior;
 import japicmp.model.JApiClass;
 import japicmp.model.JApiCompatibility;
@@ -16,6 +17,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
@@ -82,19 +84,35 @@ class ApiCompatibilityIT {
   /** Returns the changes that break source or binary compatibility. */
   private static List<String> listBreaks(String commit, List<JApiCmpArchive> jars)
       throws IOException {
-    var comparator = new JarArchiveComparator(new JarArchiveComparatorOptions());
+    var options = new JarArchiveComparatorOptions();
+    // Package-private classes of the testkit implement interfaces of this internal module.
+    options
+        .getIgnoreMissingClasses()
+        .setIgnoreMissingClassRegularExpression(
+            List.of(Pattern.compile("io\\.keyflow\\.operators\\..*")));
+    var comparator = new JarArchiveComparator(options);
     List<String> breaks = new ArrayList<>();
     for (JApiClass type : comparator.compare(findJars(RELEASED_DIRECTORY.resolve(commit)), jars)) {
       Stream.of(
               List.of(type, type.getSuperclass()),
               type.getInterfaces(),
-              type.getConstructors(),
+              type.getConstructors().stream().filter(ApiCompatibilityIT::wasAccessible).toList(),
               type.getMethods(),
               type.getFields())
           .<JApiCompatibility>flatMap(List::stream)
           .forEach(element -> breaks.addAll(describeBreaks(type, element)));
     }
     return breaks;
+  }
+
+  private static boolean wasAccessible(JApiBehavior behavior) {
+    return behavior
+        .getAccessModifier()
+        .getOldModifier()
+        .filter(
+            modifier ->
+                modifier == AccessModifier.PRIVATE || modifier == AccessModifier.PACKAGE_PROTECTED)
+        .isEmpty();
   }
 
   private static List<String> describeBreaks(JApiClass type, JApiCompatibility element) {

@@ -1,0 +1,51 @@
+# One rule for time in every recovery
+
+## Problem
+
+Release 0.2.1 had two rules. An ordinary recovery fired overdue timers before it read any input: after a stop of 20 s, all 220 timers that events had deleted 5 s early fired and were published.
+A fallback tried to repeat the lost checkpoints' timers and expiries. It estimated each call's first time from the barriers around its offset, deferred keys to sort their events, and ran functions twice to
+guess whether they read the system clock. That took 3,000 lines, had 14 documented exceptions and six open bugs, and refused keys for 6 to 11 s. The entries `bug-new-fallback-*` describe each patch.
+The times had never been recorded, so no patch could recover them.
+
+## Options
+
+| Option | Result |
+|---|---|
+| More patches of the replay clocks | Not tried again. Each earlier one added a case |
+| Record the barriers' times, and issue them again in the replay | Not built. It needs regular barriers that are never skipped, logged watermarks and reads with an end offset, and timers would have a resolution of 250 ms |
+| Save a checkpoint every second, and keep timers behind the input after any interruption | Chosen. A timeout that was not saved can be late or omitted |
+
+Deleting the replay clocks removed 3,042 lines of the product and 2,973 of tests.
+
+## How timers wait
+
+| Option | Result |
+|---|---|
+| Always wait for the input | Rejected. Every timer would be late by the lag's resolution, and would stop with Kafka |
+| Wait until the input that existed at the attempt's start is applied | Not enough. A long catch-up has a second backlog when it ends, which timers would overtake. The wait ends only under a lag of 500 ms |
+| Let each source task declare that it has caught up | Rejected. With a slow function, that marker is seconds old when it leaves the queue |
+| Use the time behind `lag_ms`, with a timeout in the keyed task | Rejected. That time stands still both in a long backlog and behind a dead partition, and only the source can tell them apart. It also omits earlier stages' timers |
+| A second time in each progress message, which omits stalled splits | Chosen. It costs 8 bytes per message |
+
+A split does not count as stalled while its task reads another split's first backlog, or waits over a second for later tasks or the store.
+
+A pause for memory first seemed a reason to release all timers. But a large catch-up often pauses until the next checkpoint frees its undo log, and would then publish false timeouts.
+So only a worker whose state itself is full releases its timers at once. For the others, the pause counts as a stall.
+
+## Keys with overdue timers
+
+A task delays its expiry for its overdue timers, but a checkpoint had one source time for each stage, the greatest. After a recovery or a handoff, over half of 800 timers found empty state.
+
+| Option | Result |
+|---|---|
+| The least source time | Rejected. Keys of the other tasks would return after their saved expiry |
+| No key with a due timer counts as expired | Rejected. A key that had expired would return when a later timer becomes due, unless a sweep had removed it |
+| A task with overdue timers records a limit for its key groups | Chosen. Other checkpoints do not grow |
+
+The simulation then still found saved expiries that the running job did not have, in 4 of 300 seeds. A stage that withheld its source time forwarded none, so a later task that had missed one value stayed behind the others.
+The forwarded time now never decreases.
+
+## TTL at the memory limit
+
+Input waits for memory, and expiry waited for input, so a job whose TTL would have freed its state never continued. There is no exact answer: whether a key's next event was in time is in the input that does not fit.
+A full worker now advances its own source time in steps of 1/64 of the TTL, up to the job time. The oldest keys go first, and it stops as soon as the input resumes. A jump to the job time would have expired a whole backlog's keys at once.
