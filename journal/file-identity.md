@@ -30,7 +30,7 @@ Fingerprint v3 adds facts that only the reader has. Formats v1 and v2 are read a
 | A checksum of the first two lines | A rename between an edit and the next poll looks like a deletion and a new file |
 | The start of a file that is still unread | A rotation gives its name to a file with the same header, which is read twice |
 
-The position of a deleted file stays, because removing one restarts the job, and because the name and the start must remain known.
+The position of a deleted file stays, because removing one restarts the job, and because the name and the start must remain known. Beyond 2,000 of them, one restart removes all but the last 1,000.
 
 ## What failed
 

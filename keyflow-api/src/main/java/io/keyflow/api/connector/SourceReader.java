@@ -110,14 +110,6 @@ public interface SourceReader extends Closeable {
   }
 
   /**
-   * Returns whether the split was deleted after it had been read to its end. That is no failure,
-   * but a reference table is then loaded again. Does not block.
-   */
-  default boolean isSplitDeleted(int splitIndex) {
-    return false;
-  }
-
-  /**
    * Asks that later polls end with the record that reaches {@code maxBytes}. The state that a poll
    * adds cannot be paused, so a worker lowers this as its memory fills. Does not block.
    */

@@ -88,13 +88,12 @@ final class FileComparison {
   /** For the checksum of each name that may not be used again, the present name of its file. */
   private final Map<Integer, String> namesByFormerName = new HashMap<>();
 
-  private final SplitComparison result =
-      new SplitComparison(
-          new HashMap<>(),
-          new HashSet<>(),
-          new LinkedHashMap<>(),
-          new LinkedHashMap<>(),
-          new HashMap<>());
+  private final Map<Integer, String> splitIdsByPosition = new HashMap<>();
+  private final Set<Integer> endedPositions = new HashSet<>();
+  private final Map<String, String> waitCausesBySplit = new LinkedHashMap<>();
+  private final Map<String, String> changesBySplit = new LinkedHashMap<>();
+  private final Map<String, Integer> prefixPositionsBySplit = new HashMap<>();
+  private boolean hasLostFile;
 
   FileComparison(Path sourcePath, FileListing listing, boolean followsRotation) {
     this.sourcePath = sourcePath;
@@ -132,7 +131,13 @@ final class FileComparison {
         classifyUnreadFile(file);
       }
     }
-    return result;
+    return new SplitComparison(
+        splitIdsByPosition,
+        endedPositions,
+        waitCausesBySplit,
+        changesBySplit,
+        prefixPositionsBySplit,
+        hasLostFile || !changesBySplit.isEmpty());
   }
 
   /** If no file has the lines that a recovery must read again, the earlier ones decide alone. */
@@ -184,7 +189,7 @@ final class FileComparison {
 
   private void continuePosition(Position position, ListedFile file) {
     String name = file.splitId();
-    result.splitIdsByPosition().put(position.index(), name);
+    splitIdsByPosition.put(position.index(), name);
     continuedNames.add(name);
     readFiles.addValue(file.identity(), file.head(), file);
     continuedPositions.addValue(file.identity(), position.fingerprint(), position);
@@ -194,9 +199,8 @@ final class FileComparison {
     if (position.progress().state() == State.DELETED
         && name.equals(position.getName())
         && file.size() > position.getEndOffset()) {
-      result
-          .waitCausesBySplit()
-          .put(name, "its worker did not find it. Every node must see the same files.");
+      waitCausesBySplit.put(
+          name, "its worker did not find it. Every node must see the same files.");
     }
   }
 
@@ -206,12 +210,14 @@ final class FileComparison {
     if (!followsRotation) {
       recordFormerNames(position, position.getName());
     }
-    // The state shows that the reader has seen the file go, so the offset is final.
+    boolean isRead =
+        position.progress().isReadToEnd(position.split().offset()) && !position.mustCatchUp();
+    // Only another state shows that the reader has seen the file go, and how.
     State state = position.progress().state();
-    if (position.progress().isReadToEnd(position.split().offset())
-        && !position.mustCatchUp()
-        && (state == State.DELETED || (followsRotation && state == State.CHANGED))) {
-      result.endedPositions().add(position.index());
+    if (isRead && (state == State.DELETED || (followsRotation && state == State.CHANGED))) {
+      endedPositions.add(position.index());
+    } else if (!isRead || !followsRotation) {
+      hasLostFile = true;
     }
   }
 
@@ -227,22 +233,22 @@ final class FileComparison {
   private void classifyUnreadFile(ListedFile file) throws IOException {
     String change = findChange(file);
     if (change != null) {
-      result.changesBySplit().put(file.splitId(), change);
+      changesBySplit.put(file.splitId(), change);
       Position namesake = missingPositionsByName.get(file.splitId());
       if (namesake != null) {
-        result.endedPositions().remove(namesake.index());
+        endedPositions.remove(namesake.index());
       }
       return;
     }
     String waitCause = findWaitCause(file);
     if (waitCause != null) {
-      result.waitCausesBySplit().put(file.splitId(), waitCause);
+      waitCausesBySplit.put(file.splitId(), waitCause);
       return;
     }
     readFiles.addValue(file.identity(), file.head(), file);
   }
 
-  private @Nullable String findChange(ListedFile file) {
+  private @Nullable String findChange(ListedFile file) throws IOException {
     String advice =
         followsRotation ? "" : " If files are rotated, set `source.follow-rotation: true`.";
     Position namesake = missingPositionsByName.get(file.splitId());
@@ -252,6 +258,14 @@ final class FileComparison {
             || missingPositions.findSharingTwoLines(file).contains(namesake))) {
       return "it is not the file that was read up to offset %d under that name.%s"
           .formatted(namesake.split().offset(), advice);
+    }
+    Optional<Path> sibling =
+        namesake == null
+            ? Optional.empty()
+            : FileListing.findLongerSibling(sourcePath, namesake.fingerprint());
+    if (sibling.isPresent()) {
+      return "it was rotated to %s, which has unread lines. To read those too, bind the source to that directory."
+          .formatted(sibling.get());
     }
     String renamed = namesByFormerName.get(FileProgress.hashName(file.splitId()));
     return renamed == null
@@ -286,7 +300,7 @@ final class FileComparison {
         if (position.fingerprint().endOffset() > file.secondLineStart()) {
           return describeEditedCopy(position.getName());
         }
-        result.prefixPositionsBySplit().put(file.splitId(), position.index());
+        prefixPositionsBySplit.put(file.splitId(), position.index());
       }
     }
     return null;

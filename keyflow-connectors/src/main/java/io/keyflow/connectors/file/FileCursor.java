@@ -117,10 +117,6 @@ final class FileCursor {
     return failure;
   }
 
-  boolean isDeleted() {
-    return isDeleted;
-  }
-
   long getDeliveredCount() {
     return deliveredCount;
   }

@@ -61,6 +61,29 @@ record FileListing(Map<String, ListedFile> filesBySplit, List<String> omissions)
     return new FileListing(filesBySplit, omissions);
   }
 
+  /**
+   * Returns a file beside the single input file {@code sourcePath}, with a name that starts like
+   * its own, that has the bytes of {@code fingerprint} and further ones.
+   */
+  static Optional<Path> findLongerSibling(Path sourcePath, FileFingerprint fingerprint)
+      throws IOException {
+    Path directory = sourcePath.getParent();
+    if (directory == null || Files.isDirectory(sourcePath) || fingerprint.endOffset() == 0) {
+      return Optional.empty();
+    }
+    String stem = getFileName(sourcePath).replaceFirst("(?<=.)\\.[^.]*$", "");
+    for (Path path : listPaths(directory, Long.MAX_VALUE)) {
+      if (!path.equals(sourcePath) && getFileName(path).startsWith(stem)) {
+        try (var file = new JsonLinesFile(path)) {
+          if (file.getSize() > fingerprint.endOffset() && fingerprint.matchesTail(file)) {
+            return Optional.of(path);
+          }
+        }
+      }
+    }
+    return Optional.empty();
+  }
+
   PrefixIndex<ListedFile> createIndex() {
     var index = new PrefixIndex<ListedFile>();
     filesBySplit.values().forEach(file -> index.addValue(file.identity(), file.head(), file));

@@ -6,6 +6,7 @@ import static java.util.Objects.requireNonNull;
 import java.net.URI;
 import java.net.URLEncoder;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 
 /**
@@ -27,8 +28,11 @@ final class FileNames {
   }
 
   /** Returns the file of split {@code splitId} of the source at {@code sourcePath}. */
-  static Path resolveSplit(Path sourcePath, String splitId) {
+  static Path resolveSplit(Path sourcePath, String splitId) throws NoSuchFileException {
     if (!Files.isDirectory(sourcePath)) {
+      if (!splitId.equals(getSplitId(sourcePath))) {
+        throw new NoSuchFileException(splitId); // A predecessor of the single input file.
+      }
       return sourcePath;
     }
     String encodedName =

@@ -106,7 +106,7 @@ final class JsonLinesFile implements Closeable {
   }
 
   String describePartialLine(long lineOffset) {
-    return "The last line of file %s, at offset %d, has no newline and is no complete JSON object or array. If its writer has finished, append a newline"
+    return "The last line of file %s, at offset %d, has no newline and is no complete JSON object or array. A CR alone does not end a line. If its writer has finished, append a newline"
         .formatted(path, lineOffset);
   }
 

@@ -123,11 +123,6 @@ final class JsonLinesReader implements SourceReader {
   }
 
   @Override
-  public boolean isSplitDeleted(int splitIndex) {
-    return cursors.get(splitIndex).isDeleted();
-  }
-
-  @Override
   public long getLagAgeNanos(int splitIndex) {
     return cursors.get(splitIndex).getLagAgeNanos();
   }

@@ -53,25 +53,37 @@ final class PrefixIndex<T> {
   }
 
   List<T> findSharingTwoLines(ListedFile file) {
-    OptionalInt checksum = file.head().twoLineChecksum();
-    return checksum.isEmpty()
-        ? List.of()
-        : valuesByStart.getOrDefault(new Start(file.identity(), checksum.getAsInt()), List.of());
+    return findSharingTwoLines(file.identity(), file.head());
   }
 
-  /** Returns the values that have all prefixes of the argument. */
+  /** Returns the values that may start with all bytes of {@code fingerprint}. */
   List<T> findExtending(String identity, FileFingerprint fingerprint) {
-    return valuesByPrefix.getOrDefault(
-        Prefix.of(identity, fingerprint, fingerprint.prefixChecksums().size()), List.of());
+    List<T> byPrefixes = findSharingPrefixes(identity, fingerprint);
+    List<T> byTwoLines = findSharingTwoLines(identity, fingerprint);
+    return fingerprint.twoLineChecksum().isPresent() && byTwoLines.size() < byPrefixes.size()
+        ? byTwoLines
+        : byPrefixes;
   }
 
   /** Returns the values that differ from the argument in no prefix that both have. */
   List<T> findCompatible(String identity, FileFingerprint fingerprint) {
-    List<T> values = new ArrayList<>(findExtending(identity, fingerprint));
+    List<T> values = new ArrayList<>(findSharingPrefixes(identity, fingerprint));
     for (int count = 0; count < fingerprint.prefixChecksums().size(); count++) {
       values.addAll(
           valuesByLongestPrefix.getOrDefault(Prefix.of(identity, fingerprint, count), List.of()));
     }
     return values;
+  }
+
+  private List<T> findSharingPrefixes(String identity, FileFingerprint fingerprint) {
+    return valuesByPrefix.getOrDefault(
+        Prefix.of(identity, fingerprint, fingerprint.prefixChecksums().size()), List.of());
+  }
+
+  private List<T> findSharingTwoLines(String identity, FileFingerprint fingerprint) {
+    OptionalInt checksum = fingerprint.twoLineChecksum();
+    return checksum.isEmpty()
+        ? List.of()
+        : valuesByStart.getOrDefault(new Start(identity, checksum.getAsInt()), List.of());
   }
 }

@@ -17,7 +17,6 @@ import io.keyflow.coordinator.status.WaitReason;
 import io.keyflow.protocol.control.Assignment;
 import io.keyflow.protocol.manifest.JobDescriptor;
 import io.keyflow.protocol.metadata.SplitChanges;
-import io.keyflow.protocol.metadata.SplitMove;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.BooleanSupplier;
@@ -138,11 +137,11 @@ public final class AttemptController implements LeaderComponent {
                       : "stopped by an operator",
                   context.getNowNanos()));
     }
-    List<SplitMove> moves =
-        discoveries.stream().flatMap(discovery -> discovery.getMoves().stream()).toList();
-    if (!moves.isEmpty() && context.getStoreAccess() == StoreAccess.OWNED) {
-      return new Decision.ChangeSplits(
-          context.getMetadata().getJob(), SplitChanges.newBuilder().addAllMoves(moves).build());
+    SplitChanges.Builder changes = SplitChanges.newBuilder();
+    discoveries.forEach(discovery -> changes.mergeFrom(discovery.getMovesAndRemovals()));
+    if (changes.getMovesCount() + changes.getRemovedCount() > 0
+        && context.getStoreAccess() == StoreAccess.OWNED) {
+      return new Decision.ChangeSplits(context.getMetadata().getJob(), changes.build());
     }
     Optional<Decision> recoveryStep = recovery.decideRecovery();
     if (recoveryStep.isPresent()) {

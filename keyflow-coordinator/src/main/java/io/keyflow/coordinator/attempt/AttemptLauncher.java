@@ -208,7 +208,11 @@ final class AttemptLauncher {
                             move.getFrom().getSource(),
                             move.getTo().getSplit(),
                             move.getTo().getSource()))
-            .orElse("the upgraded job has new splits");
+            .orElse(
+                changes.getRemovedCount() > 0
+                    ? "the positions of %d deleted splits are removed"
+                        .formatted(changes.getRemovedCount())
+                    : "the upgraded job has new splits");
     proposeAttempt(
         StartAttempt.newBuilder().setSplitChanges(changes),
         Assignment.getDefaultInstance(),

@@ -125,7 +125,7 @@ final class UpgradeCheck {
     return problems.isEmpty()
         ? new Accepted(match.getChanges(firstOffsets))
         : new Refused(
-            "The new job cannot continue the stored input positions: %s. `keyflow restore --skip-missing-input` gives those positions up."
+            "The new job cannot continue the stored input positions: %s. `keyflow restore` lists the splits that need `--positions FILE`, and the input that `--skip-missing-input` gives up."
                 .formatted(problems.getFirst()));
   }
 }

@@ -226,6 +226,7 @@ public final class MetadataQueries {
 
   public static InputPosition applySplitChanges(InputPosition input, SplitChanges changes) {
     Map<SplitId, SplitPosition> positions = indexBySplit(input);
+    changes.getRemovedList().forEach(positions::remove);
     List<SplitPosition> moved = new ArrayList<>();
     for (SplitMove move : changes.getMovesList()) {
       SplitPosition position = positions.remove(move.getFrom());

@@ -17,6 +17,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -103,12 +104,25 @@ final class InputMigration {
     }
     descriptions.addAll(
         describeDeletedSplits(previous, moved.getSplitsList(), discovered, sources));
-    if (!match.describeReboundSources().isEmpty()) {
+    boolean isRebound = !match.describeReboundSources().isEmpty();
+    if (isRebound) {
       changes.getAddedList().forEach(split -> descriptions.add(describeStart(split)));
     }
     List<String> changedInput = new ArrayList<>(repair.changedInput());
     changedInput.addAll(
         ChangedTopics.describeReboundSplits(moved.getSplitsList(), discovered, sources));
+    if (!repair.droppedSplits().isEmpty()) {
+      Set<SplitId> restorableIds = collectIds(comparisons, ComparedSplits::listRestorableSplits);
+      for (SplitPosition split : listReleasedSplits(comparisons, positions, previous, sources)) {
+        if (!restorableIds.contains(split.getId())) {
+          changedInput.add(
+              InputRepair.describeSplit(split)
+                  + "it may have records of a split that no longer exists");
+        } else if (!isRebound) {
+          descriptions.add(describeStart(split));
+        }
+      }
+    }
     return new InputRepair(
         replaceSplits(repair.manifest(), positions), descriptions, droppedSplits, changedInput);
   }
@@ -120,6 +134,34 @@ final class InputMigration {
     SplitMatch match = matchSplits(stored, compareSources(stored, sources), sources);
     return MetadataQueries.applySplitChanges(
         input, match.getChanges().toBuilder().clearAdded().build());
+  }
+
+  /**
+   * Returns the unread splits that only a dropped position has kept from being read. They can have
+   * its records.
+   */
+  private static List<SplitPosition> listReleasedSplits(
+      List<ComparedSplits> comparisons,
+      List<SplitPosition> remaining,
+      InputPosition previous,
+      Map<String, Source> sources)
+      throws IOException {
+    Set<SplitId> readIds =
+        new HashSet<>(collectIds(comparisons, ComparedSplits::listReadableSplits));
+    Stream.concat(remaining.stream(), previous.getSplitsList().stream())
+        .forEach(position -> readIds.add(position.getId()));
+    return compareSources(remaining, sources).stream()
+        .flatMap(compared -> compared.listRestorableSplits().stream())
+        .filter(split -> !readIds.contains(split.getId()))
+        .toList();
+  }
+
+  private static Set<SplitId> collectIds(
+      List<ComparedSplits> comparisons, Function<ComparedSplits, List<SplitPosition>> selector) {
+    return comparisons.stream()
+        .flatMap(compared -> selector.apply(compared).stream())
+        .map(SplitPosition::getId)
+        .collect(Collectors.toSet());
   }
 
   private static List<ComparedSplits> compareSources(

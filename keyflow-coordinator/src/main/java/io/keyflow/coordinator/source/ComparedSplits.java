@@ -10,10 +10,10 @@ import io.keyflow.api.connector.SplitEnumerator;
 import io.keyflow.protocol.manifest.SplitId;
 import io.keyflow.protocol.manifest.SplitPosition;
 import io.keyflow.protocol.metadata.SplitChanges;
+import io.keyflow.protocol.metadata.SplitMove;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -28,6 +28,9 @@ import tools.jackson.databind.node.JsonNodeFactory;
  * SplitEnumerator#compareSplits} (R3). Immutable once it is returned.
  */
 public final class ComparedSplits {
+  /** These keep the names and the first lines of deleted splits known. */
+  private static final int KEPT_ENDED_POSITION_COUNT = 1000;
+
   private final String sourceName;
   private final List<SplitPosition> discovered;
 
@@ -35,8 +38,7 @@ public final class ComparedSplits {
   private final @Nullable SplitComparison comparison;
 
   private final List<SplitPosition> positions;
-  private final Map<SplitId, String> targetsByPosition = new HashMap<>();
-  private final Set<String> continuedNames = new HashSet<>();
+  private final Map<String, SplitId> positionsBySplit = new HashMap<>();
   private final Set<SplitId> endedIds = new LinkedHashSet<>();
   private final Set<SplitId> missingIds = new LinkedHashSet<>();
   private final Set<String> identities;
@@ -59,8 +61,7 @@ public final class ComparedSplits {
         target = id.getSplit(); // A renamed source takes over the position of its changed split.
       }
       if (target != null) {
-        targetsByPosition.put(id, target);
-        continuedNames.add(target);
+        positionsBySplit.put(target, id);
       } else if (isOwn) {
         (comparison.endedPositions().contains(index) ? endedIds : missingIds).add(id);
       }
@@ -101,9 +102,9 @@ public final class ComparedSplits {
       }
     }
     ComparedSplits result = comparePositions(sourceName, discovered, own, enumerator);
-    if (result.continuedNames.isEmpty() && !foreign.isEmpty()) {
+    if (result.positionsBySplit.isEmpty() && !foreign.isEmpty()) {
       ComparedSplits swapped = comparePositions(sourceName, discovered, foreign, enumerator);
-      return swapped.continuedNames.isEmpty() ? result : swapped;
+      return swapped.positionsBySplit.isEmpty() ? result : swapped;
     }
     return result;
   }
@@ -136,14 +137,9 @@ public final class ComparedSplits {
     return discovered;
   }
 
-  /**
-   * Returns the splits that continue a position, and the new ones that may be read. While a known
-   * split is changed or missing, any new one may have its records.
-   */
+  /** Returns the splits that continue a position, and the new ones that may be read. */
   public List<SplitPosition> listReadableSplits() {
-    boolean isStopped =
-        comparison != null && !(missingIds.isEmpty() && comparison.changesBySplit().isEmpty());
-    return selectSplits(name -> !isStopped && isNew(name));
+    return selectSplits(name -> !isStopped() && isNew(name));
   }
 
   /** Like {@link #listReadableSplits}, as if an operator had resolved each change and loss. */
@@ -162,14 +158,17 @@ public final class ComparedSplits {
   }
 
   /**
-   * Keeps a position under its name while a changed split has that name. Its reader then reports
-   * the change, and the job's lag grows.
+   * Returns what a running job applies of {@code matched}, and the removal of old positions. A
+   * position keeps its name while a changed split has that name. Its reader then reports the
+   * change, and the job's lag grows.
    */
-  public SplitChanges omitChangedSplits(SplitChanges changes) {
-    return changes.toBuilder()
+  public SplitChanges selectChanges(SplitChanges matched) {
+    List<SplitMove> moves =
+        matched.getMovesList().stream().filter(move -> !isChanged(move.getFrom())).toList();
+    return matched.toBuilder()
         .clearMoves()
-        .addAllMoves(
-            changes.getMovesList().stream().filter(move -> !isChanged(move.getFrom())).toList())
+        .addAllMoves(moves)
+        .addAllRemoved(moves.isEmpty() ? listExcessEndedIds() : List.of())
         .build();
   }
 
@@ -206,7 +205,7 @@ public final class ComparedSplits {
                             cause.getKey(),
                             sourceName,
                             cause.getValue(),
-                            continuedNames.contains(cause.getKey())
+                            positionsBySplit.containsKey(cause.getKey())
                                 ? ""
                                 : " " + describeCommand(cause.getKey())))
             .toList();
@@ -215,13 +214,13 @@ public final class ComparedSplits {
   /** Names a new split that waits only for a missing one, whose reader reports the cause. */
   public Optional<String> describeMissingSplit() {
     return missingIds.stream()
-        .filter(id -> !isChanged(id))
+        .filter(id -> isStopped() && !isChanged(id))
         .findFirst()
         .flatMap(
             missing ->
                 discovered.stream()
                     .map(split -> split.getId().getSplit())
-                    .filter(name -> !continuedNames.contains(name) && isNew(name))
+                    .filter(name -> !positionsBySplit.containsKey(name) && isNew(name))
                     .findFirst()
                     .map(
                         name ->
@@ -229,9 +228,9 @@ public final class ComparedSplits {
                                 .formatted(sourceName, name, missing.getSplit())));
   }
 
-  /** Returns false if the records show that {@code split} does not continue {@code position}. */
-  boolean canContinue(SplitId position, SplitId split) {
-    return !hasCompared(split) || split.getSplit().equals(targetsByPosition.get(position));
+  /** Returns the position that a {@linkplain #hasCompared compared} split continues. */
+  Optional<SplitId> findContinuedPosition(SplitId split) {
+    return Optional.ofNullable(positionsBySplit.get(split.getSplit()));
   }
 
   boolean hasCompared(SplitId split) {
@@ -260,9 +259,30 @@ public final class ComparedSplits {
     return discovered.stream()
         .filter(
             split ->
-                continuedNames.contains(split.getId().getSplit())
+                positionsBySplit.containsKey(split.getId().getSplit())
                     || isAdmitted.test(split.getId().getSplit()))
         .toList();
+  }
+
+  /**
+   * Returns the oldest ended positions if there are too many. Removing them restarts the job, so it
+   * is done for many at once.
+   */
+  private List<SplitId> listExcessEndedIds() {
+    List<SplitId> removable =
+        positions.stream()
+            .filter(
+                position ->
+                    endedIds.contains(position.getId()) && position.getHeldRecordsCount() == 0)
+            .map(SplitPosition::getId)
+            .toList();
+    return removable.size() <= 2 * KEPT_ENDED_POSITION_COUNT
+        ? List.of()
+        : removable.subList(0, removable.size() - KEPT_ENDED_POSITION_COUNT);
+  }
+
+  private boolean isStopped() {
+    return comparison != null && comparison.isStopped();
   }
 
   private boolean isNew(String name) {

@@ -20,11 +20,11 @@ import io.keyflow.protocol.metadata.AddSplits;
 import io.keyflow.protocol.metadata.ClusterMetadata;
 import io.keyflow.protocol.metadata.MetadataCommand;
 import io.keyflow.protocol.metadata.SplitChanges;
-import io.keyflow.protocol.metadata.SplitMove;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -120,13 +120,15 @@ public final class SplitDiscovery implements LeaderComponent {
   }
 
   /**
-   * Returns the positions whose splits have been renamed within this source, once they are durable.
-   * A move restarts from the store, and a copy may lack the last records that were read.
+   * Returns the moves within this source and the removals, once their positions are durable. Either
+   * restarts from the store, and a copy may lack the last records that were read.
    */
-  public List<SplitMove> getMoves() {
+  public SplitChanges getMovesAndRemovals() {
     boolean mayLackStore =
         hasWorkers(context.getMetadata()) && !context.hasReachedStoreSince(lastNanosBeforeMoves);
-    return mayLackStore || hasUnsavedMoves() ? List.of() : getChanges().getMovesList();
+    return mayLackStore || hasUnsavedMoves()
+        ? SplitChanges.getDefaultInstance()
+        : getChanges().toBuilder().clearAdded().build();
   }
 
   @Override
@@ -162,7 +164,8 @@ public final class SplitDiscovery implements LeaderComponent {
     if (context.getStoreAccess() != StoreAccess.OWNED) {
       lastCheckpointIdWithoutStore = metadata.getLastCheckpointId();
     }
-    if (changes.getMovesCount() == 0) {
+    boolean needsRestart = changes.getMovesCount() + changes.getRemovedCount() > 0;
+    if (!needsRestart) {
       lastNanosBeforeMoves = context.getNowNanos();
       lastCheckpointIdBeforeMoves = metadata.getLastCheckpointId();
     } else if (!hasRequestedCheckpoint && hasUnsavedMoves()) {
@@ -171,7 +174,7 @@ public final class SplitDiscovery implements LeaderComponent {
     }
     List<SplitPosition> added =
         selectConfirmedSplits(
-            changes.getMovesCount() == 0
+            !needsRestart
                 ? SplitBudget.selectFittingSplits(metadata.getInput(), changes.getAddedList())
                 : List.of());
     if (!added.isEmpty()) {
@@ -235,16 +238,18 @@ public final class SplitDiscovery implements LeaderComponent {
 
   /** A checkpoint from before the end of a store outage would make the job replay that outage. */
   private boolean hasUnsavedMoves() {
-    List<SplitMove> moves = getChanges().getMovesList();
+    SplitChanges changes = getChanges();
+    Set<SplitId> movedIds = new HashSet<>(changes.getRemovedList());
+    changes.getMovesList().forEach(move -> movedIds.add(move.getFrom()));
     ClusterMetadata metadata = context.getMetadata();
-    if (moves.isEmpty() || !hasWorkers(metadata)) {
+    if (movedIds.isEmpty() || !hasWorkers(metadata)) {
       return false;
     }
     long durableId = MetadataQueries.getDurableCheckpointId(metadata).value();
-    Set<SplitId> movedIds = moves.stream().map(SplitMove::getFrom).collect(Collectors.toSet());
     return durableId <= lastCheckpointIdWithoutStore
         || (durableId <= lastCheckpointIdBeforeMoves
-            && streamUnsavedSplitIds(metadata).anyMatch(movedIds::contains));
+            && (changes.getRemovedCount() > 0
+                || streamUnsavedSplitIds(metadata).anyMatch(movedIds::contains)));
   }
 
   private static Stream<SplitId> streamUnsavedSplitIds(ClusterMetadata metadata) {
@@ -406,7 +411,7 @@ public final class SplitDiscovery implements LeaderComponent {
   private SplitChanges getMatchedChanges() {
     return findMatch()
         .filter(found -> found.getConflicts().isEmpty())
-        .map(found -> requireNonNull(discovery).compared().omitChangedSplits(found.getChanges()))
+        .map(found -> requireNonNull(discovery).compared().selectChanges(found.getChanges()))
         .orElse(SplitChanges.getDefaultInstance());
   }
 

@@ -62,9 +62,7 @@ public final class SplitMatch {
     List<SplitPosition> unmatched = new ArrayList<>();
     for (SplitPosition split : discovered) {
       SplitPosition own = stored.get(split.getId());
-      if (own != null
-          && canContinue(own, split)
-          && identifyData(split, own).equals(identifyData(split, split))) {
+      if (own != null && canContinue(own, split)) {
         orphans.remove(split.getId());
         continuedSources.add(split.getId().getSource());
         if (own.getNextOffset() > 0 && !own.getIdentity().equals(split.getIdentity())) {
@@ -113,7 +111,7 @@ public final class SplitMatch {
       if (identitiesBySource
               .getOrDefault(split.getId().getSource(), Set.of())
               .contains(split.getIdentity())
-          && comparisons.stream().noneMatch(comparison -> comparison.hasCompared(split.getId()))) {
+          && findComparison(split.getId()).isEmpty()) {
         split
             .clearFingerprint()
             .setNextOffset(firstOffsets.getOrDefault(split.getId(), split.getNextOffset()));
@@ -256,6 +254,11 @@ public final class SplitMatch {
   /** Returns the orphans that can have the data of {@code split}; those of its name if any. */
   private List<SplitPosition> findCandidates(
       SplitPosition split, Map<Optional<String>, List<SplitPosition>> orphansByDataId) {
+    Optional<ComparedSplits> comparison = findComparison(split.getId());
+    if (comparison.isPresent()) {
+      return comparison.get().findContinuedPosition(split.getId()).map(orphans::get).stream()
+          .toList();
+    }
     Optional<String> dataId = identifyData(split, split);
     Stream<SplitPosition> matches =
         dataId.isPresent()
@@ -266,15 +269,24 @@ public final class SplitMatch {
                         !sources.containsKey(orphan.getId().getSource())
                             && hasSameName(orphan, split)
                             && orphan.getIdentity().equals(split.getIdentity()));
-    List<SplitPosition> candidates = matches.filter(orphan -> canContinue(orphan, split)).toList();
+    List<SplitPosition> candidates = matches.toList();
     List<SplitPosition> namesakes =
         candidates.stream().filter(candidate -> hasSameName(candidate, split)).toList();
     return namesakes.isEmpty() ? candidates : namesakes;
   }
 
   private boolean canContinue(SplitPosition position, SplitPosition split) {
-    return comparisons.stream()
-        .allMatch(match -> match.canContinue(position.getId(), split.getId()));
+    Optional<ComparedSplits> comparison = findComparison(split.getId());
+    return comparison.isPresent()
+        ? comparison
+            .get()
+            .findContinuedPosition(split.getId())
+            .equals(Optional.of(position.getId()))
+        : identifyData(split, position).equals(identifyData(split, split));
+  }
+
+  private Optional<ComparedSplits> findComparison(SplitId split) {
+    return comparisons.stream().filter(comparison -> comparison.hasCompared(split)).findFirst();
   }
 
   private void addConflict(SplitPosition split, List<SplitPosition> candidates, String cause) {

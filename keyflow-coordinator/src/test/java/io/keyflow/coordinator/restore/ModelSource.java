@@ -135,7 +135,7 @@ final class ModelSource implements Source {
         }
       }
     }
-    return new SplitComparison(namesByPosition, Set.of(), Map.of(), Map.of(), Map.of());
+    return new SplitComparison(namesByPosition, Set.of(), Map.of(), Map.of(), Map.of(), false);
   }
 
   private SplitPosition getStart(String name) {

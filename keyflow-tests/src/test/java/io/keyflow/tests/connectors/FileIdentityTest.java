@@ -92,6 +92,22 @@ class FileIdentityTest {
   }
 
   @Test
+  void keepsOnlyTheNewestPositionsOfManyDeletedFiles() throws IOException {
+    for (int index = 1000; index <= 3000; index++) {
+      files.writeFile("file" + index, "", 2);
+    }
+    job.runUntilIdle();
+    for (String name : files.listNames()) {
+      files.deleteFile(name);
+    }
+    files.writeFile("next", "", 2);
+
+    assertEventsAreReadOnce();
+    assertThat(job.getSavedPositions()).hasSize(1001);
+    assertThat(job.getSavedPositions().getFirst().getId().getSplit()).isEqualTo("file2001");
+  }
+
+  @Test
   void continuesADeletedFileThatReturns() throws IOException {
     files.writeFile("day1", "", 20);
     job.runUntilIdle();

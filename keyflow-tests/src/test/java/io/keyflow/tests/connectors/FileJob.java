@@ -89,7 +89,8 @@ final class FileJob implements RecordHandler {
     InputPosition previous;
     do {
       previous = input;
-      for (int index = 0; index < input.getSplitsCount(); index++) {
+      // A poll that only extends a fingerprint can leave the positions unchanged.
+      for (int index = 0; index < Math.min(8, input.getSplitsCount()); index++) {
         pollFiles(Long.MAX_VALUE);
       }
     } while (!previous.equals(input));
@@ -131,11 +132,11 @@ final class FileJob implements RecordHandler {
     leaderCauses.addAll(compared.describeChanges());
     leaderCauses.addAll(compared.describeWaitingSplits());
     compared.describeMissingSplit().ifPresent(leaderCauses::add);
-    SplitChanges changes = compared.omitChangedSplits(match.getChanges());
+    SplitChanges changes = compared.selectChanges(match.getChanges());
     if (!match.getConflicts().isEmpty() || changes.equals(SplitChanges.getDefaultInstance())) {
       return;
     }
-    if (changes.getMovesCount() > 0) {
+    if (changes.getMovesCount() + changes.getRemovedCount() > 0) {
       saveCheckpoint();
       changes = changes.toBuilder().clearAdded().build();
     }

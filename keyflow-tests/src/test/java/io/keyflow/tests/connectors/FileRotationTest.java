@@ -79,6 +79,38 @@ class FileRotationTest {
   }
 
   @Test
+  void givesOnlyOtherNamesToNewFilesUntilTheReaderHasSeenASavedFileGo() throws IOException {
+    files.writeFile("log", "", 20);
+    job.runUntilIdle();
+    files.writeFile("log", "", 20);
+    files.writeFile("other", "", 20);
+    job.discoverSplits();
+
+    assertThat(job.getSavedPositions())
+        .extracting(split -> split.getNextOffset() > 0)
+        .containsExactly(true, false);
+    assertEventsAreReadOnce();
+  }
+
+  @Test
+  void stopsWhenASingleInputFileIsRotatedWithUnreadLines() throws IOException {
+    files.writeFile("app.log", "", 20);
+    job = new FileJob(files.getPath("app.log"), true);
+    job.runUntilIdle();
+    files.renameFile("app.log", "app.1.log");
+    files.writeFile("app.log", "", 20);
+    assertEventsAreReadOnce();
+
+    files.appendEvents("app.log", 5);
+    files.renameFile("app.log", "app.2.log");
+    files.writeFile("app.log", "", 20);
+    job.runUntilIdle();
+
+    assertThat(job.getReadLines()).hasSize(40);
+    assertThat(job.listWaitCauses().getFirst()).contains("app.2.log, which has unread lines");
+  }
+
+  @Test
   void stopsWhenARotationReplacesAFileWithUnreadLines() throws IOException {
     files.writeFile("log", "", 20);
     job.discoverSplits();

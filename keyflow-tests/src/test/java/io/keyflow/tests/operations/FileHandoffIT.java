@@ -6,12 +6,15 @@ import io.keyflow.client.KeyflowClient;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Tag;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A file source's splits are added and moved within one attempt, while a client reads. */
 @Tag("long")
@@ -23,8 +26,10 @@ class FileHandoffIT {
 
   private long expectedCount;
 
-  @Test
-  void readsANewFileAndDrainsTheReaderOfADeletedOne() throws Exception {
+  /** A file that is deleted with an unread line makes its reader fail, and admits no new file. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void readsANewFileAndDrainsTheReaderOfADeletedOne(boolean hasUnreadLine) throws Exception {
     Path input = Files.createDirectory(directory.resolve("input"));
     addFile(input.resolve("first.jsonl"), 100);
     addFile(input.resolve("second.jsonl"), 200);
@@ -40,11 +45,23 @@ class FileHandoffIT {
       reader.waitForCount(expectedCount);
 
       // Each worker reads one of the two files.
-      Files.delete(input.resolve("first.jsonl"));
-      Files.delete(input.resolve("second.jsonl"));
-      cluster.awaitStatus(status -> status.path("wait_reasons").toString().contains(".jsonl"));
+      for (String name : List.of("first.jsonl", "second.jsonl")) {
+        if (hasUnreadLine) {
+          Files.writeString(input.resolve(name), "{", StandardOpenOption.APPEND);
+          cluster.awaitStatus(status -> status.path("wait_reasons").toString().contains(name));
+        }
+        Files.delete(input.resolve(name));
+      }
+      if (hasUnreadLine) {
+        cluster.awaitStatus(
+            status -> status.path("wait_reasons").toString().contains("does not exist"));
+      }
       cluster.runCommand("drain", "worker-0").assertSuccess();
-      addFile(input.resolve("last.jsonl"), 300);
+      if (hasUnreadLine) {
+        Files.write(input.resolve("large.jsonl"), createRows(300), StandardOpenOption.APPEND);
+      } else {
+        addFile(input.resolve("last.jsonl"), 300);
+      }
       reader.waitForCount(expectedCount);
 
       for (int key = 0; key < CounterTraffic.KEY_COUNT; key++) {
@@ -55,15 +72,15 @@ class FileHandoffIT {
     }
   }
 
+  private void addFile(Path file, int rowCount) throws IOException {
+    Files.move(Files.write(directory.resolve("rows"), createRows(rowCount)), file);
+  }
+
   /**
    * The IDs start at {@code rowCount}, so that files of different sizes differ in their first line.
    */
-  private void addFile(Path file, int rowCount) throws IOException {
-    Path temporaryFile = directory.resolve("rows");
-    Files.write(
-        temporaryFile,
-        IntStream.range(rowCount, 2 * rowCount).mapToObj(CounterTraffic::formatEvent).toList());
-    Files.move(temporaryFile, file);
+  private List<String> createRows(int rowCount) {
     expectedCount += rowCount / CounterTraffic.KEY_COUNT;
+    return IntStream.range(rowCount, 2 * rowCount).mapToObj(CounterTraffic::formatEvent).toList();
   }
 }

@@ -65,7 +65,7 @@ final class CheckpointParticipant {
     SavePlan savePlan = SavePlan.fromTrigger(trigger);
     if (savePlan.isUploaded()) {
       logEntries.cancelEntries(checkpointId::isAfter);
- logIdleNanos = savePlan.isLogged() ? getNowNanos() + LOG_IDLE_DELAY.toNanos() : logIdleNanos;
+      logIdleNanos = savePlan.isLogged() ? getNowNanos() + LOG_IDLE_DELAY.toNanos() : logIdleNanos;
     }
     if (savePlan.hasSnapshot()) {
       compactionUploader.cancelUploads(checkpointId::isAfter);
@@ -160,7 +160,8 @@ final class CheckpointParticipant {
     report
         .setEarlierCheckpointId(highestTriggerIdAtAnnouncement)
         .setSnapshotRequested(context.dataflow().isSnapshotRequested())
-        .setHasUnsavedOutput(getNowNanos() >= logIdleNanos && context.dataflow().hasUnsavedOutput());
+        .setHasUnsavedOutput(
+            getNowNanos() >= logIdleNanos && context.dataflow().hasUnsavedOutput());
   }
 
   void cancelUploads() {
@@ -173,10 +174,10 @@ final class CheckpointParticipant {
   }
 
   private long getNowNanos() {
- return context.environment().getClock().getElapsedNanos();
- }
+    return context.environment().getClock().getElapsedNanos();
+  }
 
- private void replicateSnapshot(WorkerSnapshot snapshot) {
+  private void replicateSnapshot(WorkerSnapshot snapshot) {
     ReplicationAcknowledgement acknowledgement =
         ReplicationAcknowledgement.newBuilder()
             .setAttempt(snapshot.attempt().value())

@@ -337,10 +337,8 @@ final class TableLoader<V> implements AttributedRecordHandler {
       throw decoderFailure;
     }
     for (int index = 0; index < positions.size(); index++) {
-      if (openReader.isSplitDeleted(index)
-          || (isPublished
-              && openReader.getLastCompactedOffset(index)
-                  >= positions.get(index).position().offset())) {
+      if (isPublished
+          && openReader.getLastCompactedOffset(index) >= positions.get(index).position().offset()) {
         discardCopy();
         return recordCount;
       }
