@@ -23,6 +23,7 @@ of its own format, at which the old followers stopped, and it refused every work
 - The target is the highest level of *any* node. With the leader's own highest level, an old leader would report success in the middle of an upgrade.
 - A node can still restart with the old version between the check and the commit. Locking admissions would need another log entry. Instead, the leader checks its workers again when the level changes,
   and a coordinator stops at the entry. Either costs what a crash of that node costs.
+- Coordinators report their level to each other. An old one with an empty or old disk therefore exits before it votes, and not only when it reaches the entry.
 - The entry that raises the level has the old format, so an old coordinator can read it and name the remedy.
 
 ## Test

@@ -20,6 +20,11 @@ public interface ReplicatedStateMachine {
   /** Returns the cluster ID in the state, or empty text. Any thread may call it at any time. */
   String getClusterId();
 
+  /** Returns the feature level in the state, or 0. Any thread may call it at any time. */
+  default int getFeatureLevel() {
+    return 0;
+  }
+
   /** Returns the coordinators in the state. Any thread may call it at any time. */
   default CoordinatorConfiguration getConfiguration() {
     return CoordinatorConfiguration.getDefaultInstance();

@@ -42,6 +42,11 @@ public final class MetadataStateMachine implements ReplicatedStateMachine {
     return metadata.getCoordinators();
   }
 
+  @Override
+  public int getFeatureLevel() {
+    return getClusterId().isEmpty() ? 0 : FeatureLevels.getLevelNumber(metadata);
+  }
+
   /** Calls {@code listener} on the log's thread after each change. It must not block. */
   public void addListener(Consumer<ClusterMetadata> listener) {
     listeners.add(listener);

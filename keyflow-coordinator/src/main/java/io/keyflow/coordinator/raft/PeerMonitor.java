@@ -7,6 +7,7 @@ import io.keyflow.protocol.NodeAddress;
 import io.keyflow.protocol.coordinators.CoordinatorMember;
 import io.keyflow.protocol.coordinators.CoordinatorReport;
 import io.keyflow.protocol.coordinators.ReportRequest;
+import io.keyflow.protocol.level.FeatureLevels;
 import io.keyflow.runtime.transport.ForeignPeerException;
 import java.time.Duration;
 import java.util.List;
@@ -137,6 +138,7 @@ final class PeerMonitor {
       CoordinatorReport report =
           channels.callPeer(address, channel -> ReportService.fetchReport(channel, request));
       identity.checkPeer(report);
+      checkFeatureLevel(report);
       if (name.isEmpty() || !name.equals(report.getRaftName())) {
         return new PeerReply(
             Optional.of(report),
@@ -155,6 +157,21 @@ final class PeerMonitor {
       disks.recordLatency(name, report.getFsyncMillis());
       admissionAge.ifPresent(age -> checkReplacement(report, age));
       return new PeerReply(Optional.of(report), "");
+    }
+
+    /**
+     * Stops this coordinator before it takes part in a cluster whose level it does not support
+     * (V1). A follower's level is only a lower bound, because it may still be applying its log.
+     */
+    private static void checkFeatureLevel(CoordinatorReport report) {
+      int level = report.getFeatureLevel();
+      if (level > FeatureLevels.getHighestLevel().number() || (level > 0 && report.getLeader())) {
+        Optional<String> mismatch =
+            FeatureLevels.findMismatch(FeatureLevels.getLocalVersion(), level);
+        if (mismatch.isPresent()) {
+          throw new IllegalStateException(mismatch.get());
+        }
+      }
     }
 
     private void checkReplacement(CoordinatorReport report, Duration admissionAge) {

@@ -355,6 +355,7 @@ final class RaftMember implements Closeable {
             .setCaughtUp(gate.isOpen())
             .setName(members.isBound() ? members.getName() : "")
             .setClusterId(identity.getClusterId())
+            .setFeatureLevel(state.getFeatureLevel())
             .setFsyncMillis(diskProbe.getLatencyMillis())
             .setWaitReason(admission.getWaitReason().orElse(""));
     long term = division.getInfo().getCurrentTerm();

@@ -70,6 +70,12 @@ class RollingUpgradeIT {
 
         assertRefusesPresentBuild("worker-0");
         assertRefusesPresentBuild("coordinator-1");
+        Path logDirectory = directory.resolve("cluster/coordinator-1/raft");
+        Files.move(logDirectory, directory.resolve("raft"));
+        Files.delete(processes.getNode("coordinator-1").getLogFile());
+        assertThat(assertRefusesPresentBuild("coordinator-1"))
+            .as("the log of a coordinator with an empty disk")
+            .doesNotContain("committed command");
         replaceNode("coordinator-1", nextBuild);
         reader.waitForCount(traffic.getEventCount() / CounterTraffic.KEY_COUNT);
       }
@@ -129,13 +135,16 @@ class RollingUpgradeIT {
     processes.restartNode(name);
   }
 
-  private void assertRefusesPresentBuild(String name) throws IOException {
+  /** Returns the log of the node. */
+  private String assertRefusesPresentBuild(String name) throws IOException {
     restartNode(name, presentBuild);
     waitForExit(name);
-    assertThat(Files.readString(processes.getNode(name).getLogFile()))
+    String log = Files.readString(processes.getNode(name).getLogFile());
+    assertThat(log)
         .contains(
             "supports feature levels up to %d, but the cluster is at level %d"
                 .formatted(PRESENT_LEVEL, NEXT_LEVEL));
+    return log;
   }
 
   private void waitForExit(String name) {
