@@ -50,6 +50,10 @@ public final class CoordinatorConfigurations {
     return configuration.getMembersList().stream().map(CoordinatorMember::getName).toList();
   }
 
+  public static List<String> listAddresses(CoordinatorConfiguration configuration) {
+    return configuration.getMembersList().stream().map(CoordinatorMember::getAddress).toList();
+  }
+
   /** Returns the members whose lease grants count. */
   public static List<String> listVoterNames(CoordinatorConfiguration configuration) {
     return configuration.getMembersList().stream()

@@ -1,6 +1,5 @@
 package io.keyflow.coordinator.metadata;
 
-import io.keyflow.protocol.coordinators.CoordinatorConfiguration;
 import io.keyflow.protocol.manifest.InputPosition;
 import io.keyflow.protocol.manifest.SplitPosition;
 import io.keyflow.protocol.metadata.AddSplits;
@@ -77,7 +76,8 @@ final class MetadataTransitions {
       case CANCEL_HANDOFF -> handoffs.cancelHandoff(command.getCancelHandoff());
       case SWITCH_OWNERSHIP -> handoffs.switchOwnership(command.getSwitchOwnership());
       case FINISH_HANDOFF -> handoffs.finishHandoff(command.getFinishHandoff());
-      case COORDINATORS -> setCoordinators(command.getCoordinators());
+      case COORDINATORS ->
+          CoordinatorTransitions.setCoordinators(current, command.getCoordinators(), next);
       case BODY_NOT_SET -> false;
     };
   }
@@ -255,11 +255,6 @@ final class MetadataTransitions {
   private boolean raiseLeaseLimit(long durationNanos) {
     next.setMaxLeaseDurationNanos(durationNanos);
     return durationNanos > current.getMaxLeaseDurationNanos();
-  }
-
-  private boolean setCoordinators(CoordinatorConfiguration configuration) {
-    next.setCoordinators(configuration);
-    return configuration.getVersion() == current.getCoordinators().getVersion() + 1;
   }
 
   private boolean setSuspended(boolean suspended) {

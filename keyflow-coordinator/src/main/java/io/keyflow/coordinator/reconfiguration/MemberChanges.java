@@ -5,6 +5,7 @@ import static io.keyflow.protocol.CoordinatorConfigurations.findMember;
 import static io.keyflow.protocol.CoordinatorConfigurations.findMemberAt;
 import static io.keyflow.protocol.CoordinatorConfigurations.getMajorityCount;
 import static io.keyflow.protocol.CoordinatorConfigurations.getMemberName;
+import static io.keyflow.protocol.CoordinatorConfigurations.listAddresses;
 import static io.keyflow.protocol.CoordinatorConfigurations.listMemberNames;
 import static io.keyflow.protocol.CoordinatorConfigurations.listRaftVoterSets;
 import static io.keyflow.protocol.CoordinatorConfigurations.listUnchangedNames;
@@ -105,7 +106,7 @@ final class MemberChanges {
                     new OperationException(
                         OperationException.Reason.NOT_FOUND,
                         "No coordinator has the address %s. The members are %s."
-                            .formatted(address, describeAddresses(current))));
+                            .formatted(address, String.join(", ", listAddresses(current)))));
     checkNoChange(current);
     if (current.getMembersCount() == 1) {
       throw createRefusal("%s is the only coordinator. Add another one first.".formatted(address));
@@ -180,11 +181,6 @@ final class MemberChanges {
                   getChangingMember(current).getAddress(),
                   isAddition(current) ? "added" : "removed"));
     }
-  }
-
-  private static String describeAddresses(CoordinatorConfiguration current) {
-    return String.join(
-        ", ", current.getMembersList().stream().map(CoordinatorMember::getAddress).toList());
   }
 
   static OperationException createRefusal(String message) {

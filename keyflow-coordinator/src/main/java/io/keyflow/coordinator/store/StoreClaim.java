@@ -1,5 +1,7 @@
 package io.keyflow.coordinator.store;
 
+import static io.keyflow.protocol.CoordinatorConfigurations.hasChangedMembers;
+import static io.keyflow.protocol.CoordinatorConfigurations.listAddresses;
 import static java.util.Objects.requireNonNullElse;
 
 import io.keyflow.api.connector.CheckpointStore;
@@ -28,7 +30,7 @@ final class StoreClaim {
 
   private final CheckpointStore store;
   private final StoreOwners owners;
-  private final ClusterLocation location;
+  private final ClusterLocation configured;
   private final long term;
   private final long leaderId;
   private long renewalCount;
@@ -40,10 +42,10 @@ final class StoreClaim {
   private boolean isUnconfirmed;
   private boolean isReplaced;
 
-  StoreClaim(CheckpointStore store, ClusterLocation location, long term, long leaderId) {
+  StoreClaim(CheckpointStore store, ClusterLocation configured, long term, long leaderId) {
     this.store = store;
     this.owners = new StoreOwners(store);
-    this.location = location;
+    this.configured = configured;
     this.term = term;
     this.leaderId = leaderId;
   }
@@ -76,7 +78,23 @@ final class StoreClaim {
   boolean isRelocated(ClusterMetadata metadata) {
     return metadata.getCheckpointsCount() > 0
         && metadata.hasLocation()
-        && !StoreOwners.isSameLocation(metadata.getLocation(), location);
+        && !StoreOwners.isSameLocation(metadata.getLocation(), observeLocation(metadata));
+  }
+
+  /** Returns the location that this leader claims and logs. Thread-safe, and does not block. */
+  ClusterLocation getLocation(ClusterMetadata metadata) {
+    long loggedId = isRelocated(metadata) ? 0 : metadata.getLocation().getId();
+    return observeLocation(metadata).toBuilder().setId(loggedId == 0 ? leaderId : loggedId).build();
+  }
+
+  /** Once the members have changed, each runs only at the address that the log has for it. */
+  private ClusterLocation observeLocation(ClusterMetadata metadata) {
+    return hasChangedMembers(metadata.getCoordinators())
+        ? configured.toBuilder()
+            .clearCoordinators()
+            .addAllCoordinators(listAddresses(metadata.getCoordinators()))
+            .build()
+        : configured;
   }
 
   private Optional<WaitReason> writeClaim(ClusterMetadata metadata, boolean isTakeover)
@@ -145,17 +163,17 @@ final class StoreClaim {
   private Optional<WaitReason> findSuccessor(
       ClusterMetadata metadata, String name, Optional<StoreOwner> stored) {
     if (stored.isEmpty()
-        && !StoreOwners.isNamedAfter(name, location)
+        && !StoreOwners.isNamedAfter(name, getLocation(metadata))
         && !StoreOwners.isNamedAfter(name, metadata.getLocation())) {
       return Optional.of(
           new WaitReason(
               WaitReason.Code.STORE_NOT_OWNED,
               "The owner record %s of checkpoint.uri %s is corrupt, and can be that of a copy of this cluster. Stop this cluster if a copy has replaced it; otherwise run `keyflow restore --take-over %s`."
-                  .formatted(name, location.getStore(), metadata.getClusterId())));
+                  .formatted(name, configured.getStore(), metadata.getClusterId())));
     }
     return stored
         .map(StoreOwner::getLocation)
-        .filter(other -> !StoreOwners.isSameLocation(other, location))
+        .filter(other -> !StoreOwners.isSameLocation(other, getLocation(metadata)))
         .map(other -> describeSuccessor(metadata.getClusterId(), other));
   }
 
@@ -200,7 +218,7 @@ final class StoreClaim {
             owners.writeRecord(
                 metadata.getClusterId(),
                 StoreOwner.newBuilder()
-                    .setLocation(location)
+                    .setLocation(getLocation(metadata))
                     .setTerm(term)
                     .setLeaderId(leaderId)
                     .setRenewalCount(++renewalCount)
@@ -232,11 +250,11 @@ final class StoreClaim {
         ? new WaitReason(
             WaitReason.Code.STORE_NOT_EMPTY,
             "The coordinators have no checkpoint, but checkpoint.uri %s %s. If that cluster has lost its log, run `keyflow restore`. Otherwise set checkpoint.uri to an empty location."
-                .formatted(location.getStore(), finding))
+                .formatted(configured.getStore(), finding))
         : new WaitReason(
             WaitReason.Code.STORE_NOT_OWNED,
             "This is cluster %s, but checkpoint.uri %s %s. Stop this cluster if that one has replaced it; otherwise correct checkpoint.uri."
-                .formatted(metadata.getClusterId(), location.getStore(), finding));
+                .formatted(metadata.getClusterId(), configured.getStore(), finding));
   }
 
   private WaitReason describeSuccessor(String clusterId, ClusterLocation successor) {
@@ -251,7 +269,7 @@ final class StoreClaim {
         WaitReason.Code.STORE_NOT_OWNED,
         ("checkpoint.uri %s has seen %s, which the coordinators' log lacks: the log is old, or a copy of this cluster runs."
                 + " Stop any copy. To continue from the store, stop all nodes, remove the coordinators' raft directories, start the nodes and run `keyflow restore`.")
-            .formatted(location.getStore(), finding));
+            .formatted(configured.getStore(), finding));
   }
 
   private WaitReason describeRelocation(ClusterMetadata metadata) {
@@ -262,6 +280,6 @@ final class StoreClaim {
             .formatted(
                 metadata.getClusterId(),
                 StoreOwners.describeLocation(metadata.getLocation()),
-                StoreOwners.describeLocation(location)));
+                StoreOwners.describeLocation(observeLocation(metadata))));
   }
 }

@@ -34,10 +34,11 @@ final class StoreOwners {
     this.records = new OwnerRecords(store);
   }
 
-  /** One common coordinator suffices, so that coordinators can be replaced one at a time. */
+  /** A common coordinator identifies a location whose ID is lost, or has not been logged. */
   static boolean isSameLocation(ClusterLocation left, ClusterLocation right) {
     return left.getStore().equals(right.getStore())
         && (left.equals(right)
+            || (left.getId() != 0 && left.getId() == right.getId())
             || !Collections.disjoint(left.getCoordinatorsList(), right.getCoordinatorsList()));
   }
 
@@ -70,11 +71,16 @@ final class StoreOwners {
 
   /** Returns whether a record was written in {@code location}. It works for a corrupt one too. */
   static boolean isNamedAfter(String recordName, ClusterLocation location) {
-    return recordName.endsWith(formatNameSuffix(location));
+    return recordName.endsWith(formatNameSuffix(location))
+        || recordName.endsWith(formatNameSuffix(location.toBuilder().clearId().build()));
   }
 
   private static String formatNameSuffix(ClusterLocation location) {
-    String text = location.getStore() + new TreeSet<>(location.getCoordinatorsList());
+    String text =
+        location.getStore()
+            + (location.getId() == 0
+                ? new TreeSet<>(location.getCoordinatorsList()).toString()
+                : Long.toHexString(location.getId()));
     return "." + UUID.nameUUIDFromBytes(text.getBytes(UTF_8));
   }
 

@@ -36,7 +36,6 @@ public final class StoreOwnership implements LeaderComponent {
   private record Request(boolean isTakeover, Takeover changes, CompletableFuture<Void> result) {}
 
   private final LeaderContext context;
-  private final ClusterLocation location;
   private final StoreClaim claim;
   private final BlockingCaller caller;
   private final CommandWriter writer;
@@ -51,11 +50,10 @@ public final class StoreOwnership implements LeaderComponent {
 
   public StoreOwnership(LeaderContext context) {
     this.context = context;
-    this.location = context.getDeployment().location();
     this.claim =
         new StoreClaim(
             context.getDeployment().store(),
-            location,
+            context.getDeployment().location(),
             context.getTerm(),
             context.getEnvironment().getRandom().nextLong());
     this.caller = new BlockingCaller(context);
@@ -99,12 +97,14 @@ public final class StoreOwnership implements LeaderComponent {
   }
 
   private boolean isClaimLogged(ClusterMetadata metadata) {
-    return metadata.getLocation().equals(location) && takeover.equals(Takeover.NO_CHANGES);
+    return metadata.getLocation().equals(claim.getLocation(metadata))
+        && takeover.equals(Takeover.NO_CHANGES);
   }
 
   /** A log that has moved can be an older copy, whose original has used further numbers (C1). */
   private MetadataCommand.Builder createLocationCommand(ClusterMetadata metadata) {
     MetadataCommand.Builder command = MetadataCommand.newBuilder();
+    ClusterLocation location = claim.getLocation(metadata);
     if (!claim.isRelocated(metadata) && takeover.equals(Takeover.NO_CHANGES)) {
       return command.setLocation(location);
     }
@@ -146,7 +146,7 @@ public final class StoreOwnership implements LeaderComponent {
                         "Cannot %s of checkpoint.uri %s: %s"
                             .formatted(
                                 isClaimed ? "renew the ownership" : "check the owner",
-                                location.getStore(),
+                                context.getDeployment().location().getStore(),
                                 failure))));
   }
 

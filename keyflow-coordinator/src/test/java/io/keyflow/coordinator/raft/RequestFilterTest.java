@@ -96,6 +96,50 @@ class RequestFilterTest {
     assertDelivered(peer, emptyMember);
   }
 
+  @Test
+  void refusesARemovedMember() {
+    var removed = new ClusterIdentity(() -> "production");
+    exchangeReports(removed, production);
+
+    production.setPeerNames(List.of(THIRD));
+
+    assertRefused(removed, production);
+  }
+
+  /**
+   * C6: the candidate can hold a vote of the previous process, which the new one may cast again.
+   */
+  @Test
+  void votesOnlyInElectionsThatBeganAfterTheLatestRestartOfAnyPeer() {
+    var candidate = new ClusterIdentity(() -> "production");
+    var inTerm7 = createReport(candidate).toBuilder().setTerm(7);
+    CoordinatorReport previous = createReport(new ClusterIdentity(() -> "production"));
+    production.recordPeer(production.startPoll(THIRD), previous);
+    exchangeReports(candidate, production);
+    exchangeReports(candidate, production);
+    assertThat(production.allowsCandidate(SENDER, 7)).isTrue();
+    ClusterIdentity.Poll earlierPoll = production.startPoll(SENDER);
+
+    production.recordPeer(production.startPoll(THIRD), createReport(emptyMember));
+    production.recordPeer(earlierPoll, inTerm7.build());
+    var previousProcess = CoordinatorReport.Process.newBuilder().setId(previous.getProcessId());
+    production.recordPeer(
+        production.startPoll(SENDER),
+        inTerm7.clone().putProcesses(THIRD, previousProcess.build()).build());
+    assertThat(production.allowsCandidate(SENDER, 8)).isFalse();
+
+    production.recordPeer(production.startPoll(SENDER), inTerm7.build());
+    assertThat(production.allowsCandidate(SENDER, 8)).isTrue();
+    var vote =
+        RequestVoteRequestProto.newBuilder()
+            .setServerRequest(candidate.addSender(HEADER))
+            .setCandidateTerm(7)
+            .build();
+    assertThatThrownBy(() -> createServer(production).requestVote(vote))
+        .hasMessageContaining("restarted during the election of term 7");
+    assertThat(deliveredCalls).isEmpty();
+  }
+
   private void assertDelivered(ClusterIdentity sender, ClusterIdentity receiver)
       throws IOException {
     var header = sender.addSender(HEADER);

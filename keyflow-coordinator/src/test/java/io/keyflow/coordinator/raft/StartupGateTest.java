@@ -32,6 +32,35 @@ class StartupGateTest {
     assertThat(gate.allowsVote(6, LONGEST_LOG.lastEntry(), false)).isTrue();
   }
 
+  /**
+   * The leader that was not polled can hold a lost acknowledgement of an entry that no peer has.
+   */
+  @Test
+  void pollWithoutTheLeaderBoundsTheLogOnlyAfterAllPeersHaveLeftItsTerms() {
+    var later = new MemberPosition(5, LONGEST_LOG.lastEntry());
+    gate.applyPartialPoll(LONGEST_LOG, List.of(LONGEST_LOG, LONGEST_LOG, LONGEST_LOG), false);
+    gate.applyPartialPoll(LONGEST_LOG, List.of(later, later, LONGEST_LOG), false);
+
+    assertThat(gate.allowsReplication(4)).isTrue();
+    assertThat(gate.allowsVote(6, LONGEST_LOG.lastEntry(), true)).isTrue();
+    assertThat(gate.allowsVote(6, LONGEST_LOG.lastEntry(), false)).isFalse();
+    assertThat(gate.allowsAnswers(LONGEST_LOG.lastEntry())).isFalse();
+
+    gate.applyPartialPoll(LONGEST_LOG, List.of(later, later, later), false);
+
+    assertThat(gate.allowsVote(6, LONGEST_LOG.lastEntry(), false)).isTrue();
+  }
+
+  @Test
+  void laterPollWithoutTheLeaderDoesNotLowerTheBound() {
+    var follower = new MemberPosition(4, TermIndex.valueOf(4, 49));
+    gate.applyPartialPoll(OLD_DISK, List.of(LONGEST_LOG, follower, follower), true);
+    gate.applyPartialPoll(OLD_DISK, List.of(follower, follower, follower), false);
+
+    assertThat(gate.allowsVote(5, follower.lastEntry(), false)).isFalse();
+    assertThat(gate.allowsVote(5, LONGEST_LOG.lastEntry(), false)).isTrue();
+  }
+
   @Test
   void keepsTheTermChecksAfterOpening() {
     gate.applyPoll(OLD_DISK, List.of(LONGEST_LOG, HIGHEST_TERM));

@@ -5,8 +5,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.keyflow.coordinator.log.LeadershipListener;
 import io.keyflow.coordinator.log.ReplicatedStateMachine;
+import io.keyflow.protocol.coordinators.CoordinatorConfiguration;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Path;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -15,9 +18,13 @@ import java.util.concurrent.CopyOnWriteArrayList;
 
 /** A member of a Raft group on loopback, whose replicated state is a set of strings. */
 final class TestMember implements ReplicatedStateMachine, LeadershipListener {
+  private static final String CONFIGURATION_PREFIX = "configuration-";
+
   private final Set<String> values = ConcurrentHashMap.newKeySet();
   private final List<Throwable> fatalErrors = new CopyOnWriteArrayList<>();
   private RaftMemberConfig config;
+  private volatile CoordinatorConfiguration configuration =
+      CoordinatorConfiguration.getDefaultInstance();
   private volatile RatisLog log;
   private volatile long leaderTerm;
   private volatile CompletableFuture<Boolean> applyPermit = CompletableFuture.completedFuture(true);
@@ -75,6 +82,10 @@ final class TestMember implements ReplicatedStateMachine, LeadershipListener {
     return log;
   }
 
+  RaftMemberConfig getConfig() {
+    return config;
+  }
+
   Path getDirectory() {
     return config.storageDirectory();
   }
@@ -90,7 +101,7 @@ final class TestMember implements ReplicatedStateMachine, LeadershipListener {
       applyPermit.join();
     }
     if (!value.isEmpty()) {
-      values.add(value);
+      addValue(value);
     }
   }
 
@@ -102,7 +113,8 @@ final class TestMember implements ReplicatedStateMachine, LeadershipListener {
   @Override
   public void restoreSnapshot(byte[] snapshot) {
     values.clear();
-    new String(snapshot, UTF_8).lines().forEach(values::add);
+    configuration = CoordinatorConfiguration.getDefaultInstance();
+    new String(snapshot, UTF_8).lines().forEach(this::addValue);
   }
 
   @Override
@@ -113,6 +125,30 @@ final class TestMember implements ReplicatedStateMachine, LeadershipListener {
   @Override
   public void onLeadershipLost() {
     leaderTerm = 0;
+  }
+
+  /** Returns the value that stands for {@code configuration}. */
+  static String encodeConfiguration(CoordinatorConfiguration configuration) {
+    return CONFIGURATION_PREFIX + HexFormat.of().formatHex(configuration.toByteArray());
+  }
+
+  @Override
+  public CoordinatorConfiguration getConfiguration() {
+    return configuration;
+  }
+
+  private void addValue(String value) {
+    values.add(value);
+    if (value.startsWith(CONFIGURATION_PREFIX)) {
+      try {
+        var parsed =
+            CoordinatorConfiguration.parseFrom(
+                HexFormat.of().parseHex(value.substring(CONFIGURATION_PREFIX.length())));
+        configuration = parsed.getVersion() > configuration.getVersion() ? parsed : configuration;
+      } catch (IOException e) {
+        throw new UncheckedIOException(e);
+      }
+    }
   }
 
   @Override

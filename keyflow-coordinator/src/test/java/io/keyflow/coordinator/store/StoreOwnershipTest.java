@@ -6,9 +6,15 @@ import static org.assertj.core.api.Assertions.assertThatIOException;
 import io.keyflow.api.connector.CheckpointStore;
 import io.keyflow.api.connector.ObjectUpload;
 import io.keyflow.checkpoint.ObjectNames;
+import io.keyflow.coordinator.metadata.LogEntries;
+import io.keyflow.coordinator.metadata.MetadataStateMachine;
 import io.keyflow.coordinator.status.WaitReason;
+import io.keyflow.protocol.CoordinatorConfigurations;
+import io.keyflow.protocol.NodeAddress;
+import io.keyflow.protocol.level.FeatureLevels;
 import io.keyflow.protocol.metadata.ClusterMetadata;
 import io.keyflow.protocol.metadata.CompletedCheckpoint;
+import io.keyflow.protocol.metadata.MetadataCommand;
 import io.keyflow.protocol.ownership.ClusterLocation;
 import io.keyflow.testsupport.connector.SimulatedStore;
 import java.io.IOException;
@@ -89,6 +95,50 @@ class StoreOwnershipTest {
           "--take-over old");
     }
     assertThat(listOwners()).isEmpty();
+  }
+
+  @Test
+  void ownerKeepsTheStoreAfterAllCoordinatorsWereReplacedDuringAnOutageOfTheStore()
+      throws IOException {
+    startProduction();
+    ClusterMetadata replaced =
+        replaceCoordinator(productionClaim.getLocation(RUNNING_CLUSTER), "production");
+
+    OwnerCheck.checkOwner(store, replaced);
+    var claim = new StoreClaim(store, PRODUCTION, 6, 2);
+    assertThat(claim.renewClaim(replaced, false)).isEmpty();
+    assertThat(claim.getLocation(replaced)).isEqualTo(replaced.getLocation());
+    assertThat(
+            createCheck(createLocation("replacement:7000", "s3://store/"))
+                .selectPredecessor(NEW_CLUSTER, null))
+        .contains("old");
+  }
+
+  @Test
+  void copyOfALogIsRefusedEvenAfterItHasReplacedItsCoordinators() throws IOException {
+    startProduction();
+    ClusterMetadata copy =
+        replaceCoordinator(productionClaim.getLocation(RUNNING_CLUSTER), "staging");
+
+    assertConflict(
+        new StoreClaim(store, STAGING, 6, 2).renewClaim(copy, false),
+        WaitReason.Code.STORE_NOT_OWNED,
+        "--take-over old");
+  }
+
+  @Test
+  void originalLosesTheStoreToACopyWithTheSameLocationId() throws IOException {
+    startProduction();
+    ClusterMetadata original =
+        RUNNING_CLUSTER.toBuilder()
+            .setLocation(productionClaim.getLocation(RUNNING_CLUSTER))
+            .build();
+
+    assertThat(new StoreClaim(store, STAGING, 6, 2).renewClaim(original, true)).isEmpty();
+
+    assertThatIOException().isThrownBy(() -> OwnerCheck.checkOwner(store, original));
+    assertConflict(
+        productionClaim.renewClaim(original, false), WaitReason.Code.STORE_NOT_OWNED, "has moved");
   }
 
   @Test
@@ -235,6 +285,27 @@ class StoreOwnershipTest {
   private void startProduction() throws IOException {
     writeManifest("old", 7);
     assertThat(productionClaim.renewClaim(RUNNING_CLUSTER, false)).isEmpty();
+  }
+
+  /** Returns the state of a log at {@code host} once replacement:7000 is its only member. */
+  private static ClusterMetadata replaceCoordinator(ClusterLocation logged, String host) {
+    var log = new MetadataStateMachine(RUNNING_CLUSTER.toBuilder().setLocation(logged).build());
+    var original = new NodeAddress(host, 7000);
+    var replacement = new NodeAddress("replacement", 7000);
+    for (var members :
+        List.of(List.of(original), List.of(original, replacement), List.of(replacement))) {
+      long version = log.getConfiguration().getVersion();
+      var configuration =
+          CoordinatorConfigurations.createInitial(members).toBuilder()
+              .setId(version)
+              .setVersion(version + 1);
+      log.applyCommand(
+          0,
+          LogEntries.encodeCommand(
+              MetadataCommand.newBuilder().setCoordinators(configuration).build(),
+              FeatureLevels.getLowestLevel()));
+    }
+    return log.getMetadata();
   }
 
   private TakeoverCheck createCheck(ClusterLocation location) {
