@@ -98,7 +98,8 @@ public final class InitialRestore implements LeaderService {
     if (failure instanceof RestoreException known) {
       return known.getCode();
     }
-    return CorruptCheckpointException.isDataFailure(failure)
+    // The state is copied without being decoded, so no other exception is caused by its content.
+    return failure instanceof IOException && CorruptCheckpointException.isDataFailure(failure)
         ? WaitReason.Code.CHECKPOINT_UNREADABLE
         : WaitReason.Code.STORE_UNAVAILABLE;
   }

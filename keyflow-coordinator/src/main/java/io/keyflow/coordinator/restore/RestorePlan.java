@@ -201,9 +201,8 @@ record RestorePlan(
     if (!input.repair().changedInput().isEmpty()) {
       throw new RestoreException(
           WaitReason.Code.SOURCE_DATA_LOST,
-          ("Checkpoint %d has no position in input that has changed, and reading that from its start could repeat events."
-                  + " Give the next offsets with %s. A topic also takes `--source NAME --positions-at TIME`, or `earliest` as the time if it has only new records")
-              .formatted(restoredId, request.formatCommand("--positions FILE")),
+          "Checkpoint %d has no position in input that has changed, and reading that from its start could repeat events. %s"
+              .formatted(restoredId, adviseOnChangedInput()),
           input.repair().changedInput());
     }
     String advice =
@@ -223,6 +222,14 @@ record RestorePlan(
               .formatted(restoredId, advice),
           Stream.concat(input.repair().skippedInput().stream(), damage.stream()).toList());
     }
+  }
+
+  private String adviseOnChangedInput() {
+    if (request.replacesPositions()) {
+      return "The given positions omit these splits, so list them too in a file for --positions";
+    }
+    return "Give the next offsets with %s. A topic also takes `--source NAME --positions-at TIME`, or `earliest` as the time if it has only new records"
+        .formatted(request.formatCommand("--positions FILE"));
   }
 
   /** Describes the offsets that {@code restored} reads again in the {@code discovered} splits. */

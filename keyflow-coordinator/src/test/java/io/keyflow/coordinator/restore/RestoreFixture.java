@@ -243,6 +243,7 @@ final class RestoreFixture implements ReplicatedLog, CoordinatorGroup {
   final SimulatedProcess process;
   final Coordinator coordinator;
   final RejectedRecordService records;
+  final RestoreProcedure restores;
 
   /** How far the absent workers have read, which a requested checkpoint saves. */
   long liveOffset;
@@ -258,7 +259,6 @@ final class RestoreFixture implements ReplicatedLog, CoordinatorGroup {
   private final Services services;
   private final MetadataStateMachine stateMachine;
   private final CoordinatorOperations operations;
-  private final RestoreProcedure restores;
   private long term;
 
   RestoreFixture(

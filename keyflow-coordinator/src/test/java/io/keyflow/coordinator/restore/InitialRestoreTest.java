@@ -1,0 +1,61 @@
+package io.keyflow.coordinator.restore;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import io.keyflow.checkpoint.ManifestStore;
+import io.keyflow.checkpoint.Savepoints;
+import io.keyflow.coordinator.status.WaitReason;
+import io.keyflow.protocol.manifest.Manifest;
+import io.keyflow.testsupport.connector.SimulatedStore;
+import io.keyflow.testsupport.runtime.FaultPeriod;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/** Status reports a failed restore of {@code checkpoint.initial-savepoint} under its cause. */
+class InitialRestoreTest extends RestoreScenario {
+  @ParameterizedTest
+  @EnumSource(
+      names = {
+        "JOB_INCOMPATIBLE",
+        "SOURCE_DATA_LOST",
+        "SOURCE_UNAVAILABLE",
+        "CHECKPOINT_UNREADABLE",
+        "STORE_NOT_EMPTY"
+      })
+  void reportsTheCodeOfTheCause(WaitReason.Code code) throws Exception {
+    cluster.completeCheckpoint(10, "alerts");
+    cluster.writeSavepoint("savepoint");
+    cluster.process.killProcess();
+    SimulatedStore savepoint = services.getStore("savepoint");
+    switch (code) {
+      case JOB_INCOMPATIBLE -> {
+        var manifests = new ManifestStore(savepoint);
+        Manifest.Builder manifest = manifests.readManifest(Savepoints.MANIFEST_NAME).toBuilder();
+        manifest.getJobBuilder().setSchema(ByteString.copyFromUtf8("another schema"));
+        manifests.writeManifest(Savepoints.MANIFEST_NAME, manifest.build());
+      }
+      case SOURCE_DATA_LOST -> services.splitIdentity = "mirror";
+      case SOURCE_UNAVAILABLE -> {
+        var outage = new FaultPeriod(services.events);
+        outage.activate();
+        services.sourceFactory = () -> services.source.createNodeView(outage);
+      }
+      case CHECKPOINT_UNREADABLE -> savepoint.writeObject(Savepoints.MANIFEST_NAME, new byte[100]);
+      default -> services.getStore("empty").writeObject("checkpoints/other/object", new byte[1]);
+    }
+    cluster = new RestoreFixture(services, "second", "empty", EMPTY_LOG, INITIAL_SAVEPOINT);
+    var sinks = SinkBindings.bindConnectors(Map.of());
+    LeaderService publisher =
+        OutputPublisher.createFactory(cluster.process, cluster.store, sinks, new RefusedOutput())
+            .createService(cluster.coordinator, Runnable::run);
+    var restore =
+        new InitialRestore(
+            publisher, "savepoint", cluster.restores, cluster.store, cluster.process, Runnable::run);
+
+    restore.advance(cluster.getMetadata());
+    cluster.runForSeconds(1);
+
+    assertThat(restore.getWaitReasons()).map(WaitReason::code).containsExactly(code);
+  }
+}
