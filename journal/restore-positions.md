@@ -14,7 +14,7 @@ status was healthy. The cause was an inference: another topic ID was taken for n
 
 A source that is bound to a topic of another name is refused too, because MirrorMaker 2 renames topics by default. A further partition of a changed topic waits with the others, because a copy can be partitioned differently.
 
-A recreated topic used to need one option, and now needs `--positions-at earliest`. A test that expects `--skip-missing-input` to continue there, or to be exact on a mirror, assumes the old procedure.
+A recreated topic used to need one option, and now needs `--positions-at earliest`. A test that expects `--skip-missing-input` to continue there, or to be exact on a mirror, assumes the old procedure. So does one that only runs that command: it now finds a standby that waits.
 
 ## Incomplete files
 

@@ -44,12 +44,18 @@ final class ProtectionReport {
     BitSet unprotected = KeyGroupSets.decode(membership.getAssignment(owner).getKeyGroups());
     unprotected.andNot(protectedKeyGroups);
     List<String> failedHolders = new ArrayList<>();
+    List<String> fullHolders = new ArrayList<>();
     for (BackupTarget target : placement.getTargets(owner.getIncarnation())) {
       if (owner
           .getStatistics()
           .getFailedBackupHoldersList()
           .contains(target.getHolder().getIncarnation())) {
-        failedHolders.add(target.getHolder().getName());
+        boolean lacksMemory =
+            membership
+                .findSession(target.getHolder().getIncarnation())
+                .filter(holder -> holder.getStatistics().getLacksBackupMemory())
+                .isPresent();
+        (lacksMemory ? fullHolders : failedHolders).add(target.getHolder().getName());
       } else if (!unprotected.isEmpty()) {
         unprotected.andNot(KeyGroupSets.decode(target.getKeyGroups()));
       }
@@ -58,11 +64,6 @@ final class ProtectionReport {
       return Optional.empty();
     }
     String ranges = KeyGroupSets.formatRanges(unprotected);
-    String cause =
-        failedHolders.isEmpty()
-            ? "every other worker is full or draining. Add workers or memory"
-            : "replication to %s fails, and no other holder is better. Check their transfer ports, links and memory"
-                .formatted(String.join(", ", failedHolders));
     return Optional.of(
         new WaitReason(
             WaitReason.Code.BACKUP_UNAVAILABLE,
@@ -74,6 +75,23 @@ final class ProtectionReport {
                     ranges.length() > MAX_RANGES_LENGTH
                         ? ranges.substring(0, ranges.lastIndexOf(',', MAX_RANGES_LENGTH)) + ",..."
                         : ranges,
-                    cause)));
+                    describeCause(failedHolders, fullHolders))));
+  }
+
+  private static String describeCause(List<String> failedHolders, List<String> fullHolders) {
+    List<String> causes = new ArrayList<>();
+    if (!fullHolders.isEmpty()) {
+      causes.add(
+          "the memory of %s has no room for it. Add workers or memory"
+              .formatted(String.join(", ", fullHolders)));
+    }
+    if (!failedHolders.isEmpty()) {
+      causes.add(
+          "replication to %s fails, and no other holder is better. Check their transfer ports and links"
+              .formatted(String.join(", ", failedHolders)));
+    }
+    return causes.isEmpty()
+        ? "every other worker is full or draining. Add workers or memory"
+        : String.join(". Also, ", causes);
   }
 }

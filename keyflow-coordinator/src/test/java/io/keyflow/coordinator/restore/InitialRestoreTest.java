@@ -5,10 +5,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.protobuf.ByteString;
 import io.keyflow.checkpoint.ManifestStore;
 import io.keyflow.checkpoint.Savepoints;
+import io.keyflow.coordinator.config.SinkBindings;
+import io.keyflow.coordinator.operation.LeaderService;
+import io.keyflow.coordinator.output.OutputPublisher;
+import io.keyflow.coordinator.output.RefusedOutput;
 import io.keyflow.coordinator.status.WaitReason;
 import io.keyflow.protocol.manifest.Manifest;
 import io.keyflow.testsupport.connector.SimulatedStore;
 import io.keyflow.testsupport.runtime.FaultPeriod;
+import java.util.Map;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
@@ -51,7 +56,12 @@ class InitialRestoreTest extends RestoreScenario {
             .createService(cluster.coordinator, Runnable::run);
     var restore =
         new InitialRestore(
-            publisher, "savepoint", cluster.restores, cluster.store, cluster.process, Runnable::run);
+            publisher,
+            "savepoint",
+            cluster.restores,
+            cluster.store,
+            cluster.process,
+            Runnable::run);
 
     restore.advance(cluster.getMetadata());
     cluster.runForSeconds(1);

@@ -90,6 +90,17 @@ class FailureDetectionScenarioTest extends SimulationScenario {
   }
 
   @Test
+  void reportsAWorkerWhoseSuccessorHasJoinedAsRestarted() {
+    startServing(3, 1);
+
+    getWorker(0).getProcess().loseMachine();
+    cluster.startWorker(0);
+
+    var _ = waitForAttempt(2);
+    assertThat(cluster.getAssignmentCause()).contains("it has restarted");
+  }
+
+  @Test
   void doesNotTakeKilledWorkersForPartOfASilentMajority() {
     startServing(5, 1);
     getWorker(0).getProcess().loseMachine();

@@ -218,6 +218,7 @@ final class BackupHolder {
     }
     enforceMemoryLimit();
     measureBackups();
+    memory.setDroppedBackupBytes(droppedBytesByOwner.values().stream().reduce(0L, Math::max));
   }
 
   private void measureBackups() {

@@ -128,6 +128,8 @@ final class DataflowMonitor {
     }
     return sample
         .setStateCapacityBytes(memory.getLimits().getReportedCapacityBytes())
+        .setLacksBackupMemory(
+            epoch != null && epoch.memoryQuota().getBackupMemory().refusesBackups())
         .setBufferedBytes(
             current == null || epoch == null
                 ? 0

@@ -23,6 +23,7 @@ public final class BackupMemory {
   private final WorkerMemory memory;
   private volatile @Nullable MemoryQuota runningQuota;
   private volatile long backupBytes;
+  private volatile long droppedBackupBytes;
 
   BackupMemory(WorkerMemory memory) {
     this.memory = memory;
@@ -40,6 +41,16 @@ public final class BackupMemory {
   /** Returns whether a further backup of {@code sizeBytes} would stay clear of the limit. */
   public boolean canAcceptBackup(long sizeBytes) {
     return computeExcessBytes(MAX_ACCEPTING_SHARE) + sizeBytes < 0;
+  }
+
+  /** Records the size of the largest backup that was recently dropped, or 0. */
+  public void setDroppedBackupBytes(long sizeBytes) {
+    droppedBackupBytes = sizeBytes;
+  }
+
+  /** Returns whether a new backup, or one that was dropped, would be refused. */
+  public boolean refusesBackups() {
+    return !canAcceptBackup(droppedBackupBytes);
   }
 
   /** Returns the size of the backups to give up, which is negative if there is room. */

@@ -204,6 +204,9 @@ class DataflowBackupTest {
     }
     processEvents();
     assertThat(workers.subList(1, workers.size())).allMatch(leader::hasFullBackup);
+    assertThat(workers)
+        .filteredOn(worker -> worker.dataflow.sampleStatistics().getLacksBackupMemory())
+        .containsExactly(workers.get(1));
 
     limitHolderMemory(50);
     leader.replicateUntilAllHaveBackups();
