@@ -25,6 +25,7 @@ import io.keyflow.coordinator.session.LeaderSession;
 import io.keyflow.coordinator.status.CheckpointStatus;
 import io.keyflow.coordinator.status.ClusterStatus;
 import io.keyflow.protocol.NodeAddress;
+import io.keyflow.protocol.control.CoordinatorAnnouncement;
 import io.keyflow.protocol.control.HeldEvent;
 import io.keyflow.protocol.control.HeldEventsRequest;
 import io.keyflow.protocol.coordinators.CoordinatorConfiguration;
@@ -93,12 +94,11 @@ public final class Coordinator implements CoordinatorOperations, LeadershipListe
         new ControlThreadMonitor(environment, group, config.recovery().unhealthyTimeout());
     this.leaseGrantor =
         new LeaseGrantor(
-            config.name(),
             config.lease(),
             environment.getClock(),
             leaseScheduler,
             new LeaseGrantor.LogView(
-                stateMachine::getMetadata, log::isCaughtUp, () -> group.getPeerNames().size() + 1));
+                stateMachine::getMetadata, log::isCaughtUp, group::getMemberName));
     var detector =
         new FailureDetector(
             environment,
@@ -121,6 +121,8 @@ public final class Coordinator implements CoordinatorOperations, LeadershipListe
     stateMachine.addListener(_ -> leaseScheduler.execute(leaseGrantor::applyMetadata));
     leaseScheduler.execute(leaseGrantor::applyMetadata);
     stateMachine.addListener(_ -> scheduler.execute(this::requestStep));
+    stateMachine.addListener(_ -> scheduler.execute(this::announceCoordinators));
+    scheduler.execute(this::announceCoordinators);
     server.listen(config.controlPort());
     controlMonitor.startMonitoring(scheduler, leaseScheduler);
     reachability.startProbing(group);
@@ -131,6 +133,7 @@ public final class Coordinator implements CoordinatorOperations, LeadershipListe
                     reachability.createView().toBuilder()
                         .setNode(config.node())
                         .setReady(isReady())
+                        .setConfigurationId(leaseGrantor.getConfigurationId())
                         .setVersion(FeatureLevels.getLocalVersion())
                         .build()
                         .toByteArray(),
@@ -252,6 +255,22 @@ public final class Coordinator implements CoordinatorOperations, LeadershipListe
   /** Completes once the removal has started. It ends when the configuration has no change. */
   public CompletableFuture<CoordinatorConfiguration> removeCoordinator(NodeAddress address) {
     return callLeader(leader -> leader.getReconfiguration().removeMember(address));
+  }
+
+  /**
+   * An outdated configuration does no harm, so a coordinator need not have caught up. The addresses
+   * in the log can be those of the cluster from which this one's disks were copied.
+   */
+  private void announceCoordinators() {
+    ClusterMetadata metadata = getMetadata();
+    if (metadata.hasCoordinators() && !metadata.getClusterId().isEmpty()) {
+      server.announceCoordinators(
+          CoordinatorAnnouncement.newBuilder()
+              .setClusterId(metadata.getClusterId())
+              .setMemberName(group.getMemberName())
+              .setConfiguration(group.getConfiguration())
+              .build());
+    }
   }
 
   private void requestStep() {

@@ -29,6 +29,7 @@ import io.keyflow.coordinator.restore.RestoreProcedure;
 import io.keyflow.coordinator.savepoint.SavepointProcedure;
 import io.keyflow.coordinator.warmup.LeaderWarmUp;
 import io.keyflow.http.HttpRoute;
+import io.keyflow.protocol.coordinators.CoordinatorConfiguration;
 import io.keyflow.protocol.metadata.ClusterMetadata;
 import io.keyflow.runtime.NodeEnvironment;
 import io.keyflow.runtime.Scheduler;
@@ -155,6 +156,11 @@ public final class CoordinatorNode implements Closeable {
       node.close();
       throw e;
     }
+  }
+
+  /** Returns the newest configuration that this coordinator knows. Does not block. */
+  public CoordinatorConfiguration getCoordinators() {
+    return log.getGroup().getConfiguration();
   }
 
   public List<HttpRoute> getAdminRoutes() {

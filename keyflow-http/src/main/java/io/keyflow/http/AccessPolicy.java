@@ -9,6 +9,7 @@ import java.util.Locale;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,6 +24,7 @@ public final class AccessPolicy {
   private final boolean secure;
   private final Function<String, Permission> authenticator;
   private final Set<String> corsOrigins;
+  private final Predicate<String> isClusterOrigin;
   private final Set<String> allowedHosts = new TreeSet<>(String.CASE_INSENSITIVE_ORDER);
 
   /**
@@ -30,15 +32,18 @@ public final class AccessPolicy {
    *
    * @param secure whether the listener uses TLS and tokens
    * @param authenticator maps a token, or an empty string, to its permission
+   * @param isClusterOrigin selects the origins of the cluster's own pages, which may read too
    */
   public AccessPolicy(
       boolean secure,
       Function<String, Permission> authenticator,
       Collection<String> corsOrigins,
+      Predicate<String> isClusterOrigin,
       Collection<String> allowedHosts) {
     this.secure = secure;
     this.authenticator = authenticator;
     this.corsOrigins = Set.copyOf(corsOrigins);
+    this.isClusterOrigin = isClusterOrigin;
     this.allowedHosts.addAll(allowedHosts);
     this.allowedHosts.add("localhost");
   }
@@ -83,7 +88,9 @@ public final class AccessPolicy {
       return "*";
     }
     String origin = headers.get(HttpHeaderNames.ORIGIN);
-    return origin != null && corsOrigins.contains(origin) ? origin : null;
+    return origin != null && (corsOrigins.contains(origin) || isClusterOrigin.test(origin))
+        ? origin
+        : null;
   }
 
   private boolean isCrossOrigin(HttpHeaders headers, String host, Permission required) {

@@ -1,7 +1,7 @@
 package io.keyflow.http;
 
 import io.keyflow.runtime.security.Permission;
-import java.util.List;
+import java.util.function.Predicate;
 
 /**
  * Binds a method and a path to a handler. {@code query.cors-origins} does not apply to the routes
@@ -9,28 +9,28 @@ import java.util.List;
  *
  * @param pathTemplate a path in which {@code {name}} matches one segment, such as {@code
  *     /v1/workers/{name}/drain}
- * @param origins the other origins whose pages may call the route
+ * @param allowsOrigin selects the other origins whose pages may call the route
  */
 public record HttpRoute(
     String method,
     String pathTemplate,
     Permission permission,
     HttpHandler handler,
-    List<String> origins) {
+    Predicate<String> allowsOrigin) {
   /** Creates a route for GET and HEAD. */
   public static HttpRoute get(String pathTemplate, Permission permission, HttpHandler handler) {
-    return new HttpRoute("GET", pathTemplate, permission, handler, List.of());
+    return new HttpRoute("GET", pathTemplate, permission, handler, _ -> false);
   }
 
   /** Creates a route for POST. */
   public static HttpRoute post(String pathTemplate, Permission permission, HttpHandler handler) {
-    return new HttpRoute("POST", pathTemplate, permission, handler, List.of());
+    return new HttpRoute("POST", pathTemplate, permission, handler, _ -> false);
   }
 
   /**
    * Returns a copy that pages from {@code pageOrigins} may call, unless the route changes anything.
    */
-  public HttpRoute allowReadsFrom(List<String> pageOrigins) {
+  public HttpRoute allowReadsFrom(Predicate<String> pageOrigins) {
     return method.equals("GET")
         ? new HttpRoute(method, pathTemplate, permission, handler, pageOrigins)
         : this;

@@ -126,7 +126,7 @@ public final class HttpRouter {
   }
 
   private static boolean listsOrigin(HttpRoute route, HttpRequest request) {
-    return route.origins().contains(request.headers().get(HttpHeaderNames.ORIGIN, ""));
+    return route.allowsOrigin().test(request.headers().get(HttpHeaderNames.ORIGIN, ""));
   }
 
   private static @Nullable Map<String, String> matchPath(String pathTemplate, String[] segments) {

@@ -3,6 +3,8 @@ package io.keyflow.protocol;
 import io.keyflow.protocol.coordinators.CoordinatorConfiguration;
 import io.keyflow.protocol.coordinators.CoordinatorMember;
 import io.keyflow.protocol.coordinators.MemberChange;
+import io.keyflow.routing.CoordinatorAddresses;
+import io.keyflow.routing.Endpoint;
 import java.util.List;
 import java.util.Optional;
 
@@ -91,5 +93,17 @@ public final class CoordinatorConfigurations {
     return configuration.getMembersList().stream()
         .filter(member -> member.getAddress().equals(address.toString()))
         .findFirst();
+  }
+
+  /** Returns what a client needs of {@code configuration}. */
+  public static CoordinatorAddresses createAddresses(
+      String clusterId, CoordinatorConfiguration configuration) {
+    return new CoordinatorAddresses(
+        clusterId,
+        configuration.getVersion(),
+        configuration.getMembersList().stream()
+            .map(member -> Endpoint.parse(member.getAddress()))
+            .toList(),
+        configuration.getFormerAddressesList().stream().map(Endpoint::parse).toList());
   }
 }

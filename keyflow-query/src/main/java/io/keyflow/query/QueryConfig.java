@@ -7,7 +7,6 @@ import io.keyflow.runtime.config.ByteSize;
 import io.keyflow.runtime.config.Setting;
 import java.time.Duration;
 import java.util.List;
-import java.util.stream.Stream;
 
 /** The {@code query} section. */
 public record QueryConfig(
@@ -106,22 +105,6 @@ public record QueryConfig(
     }
     corsOrigins = List.copyOf(corsOrigins);
     allowedHosts = List.copyOf(allowedHosts);
-  }
-
-  /** Returns a copy that also lets pages from {@code origins} read. */
-  public QueryConfig addCorsOrigins(List<String> origins) {
-    return new QueryConfig(
-        threadCount,
-        socketApi,
-        shortTimeSlice,
-        maxConnections,
-        maxBufferedSize,
-        maxReadSize,
-        viewTimeout,
-        maxQueueDelay,
-        requestTimeout,
-        Stream.concat(corsOrigins.stream(), origins.stream()).toList(),
-        allowedHosts);
   }
 
   ReadLimits createReadLimits(long maxHeapBytes) {

@@ -12,6 +12,7 @@ import io.keyflow.query.execution.ReadLimits;
 import io.keyflow.query.execution.ReadPool;
 import io.keyflow.query.execution.SlowViewDetector;
 import io.keyflow.query.execution.ViewWatchdog;
+import io.keyflow.query.http.DashboardOrigins;
 import io.keyflow.query.http.StandardRoutes;
 import io.keyflow.query.limits.ConnectionRefusal;
 import io.keyflow.query.resp.RespService;
@@ -190,12 +191,17 @@ public final class QueryServer implements AutoCloseable {
     List<HttpRoute> allRoutes =
         new ArrayList<>(
             StandardRoutes.createRoutes(locations, backend::passesReadinessProbe, registry));
-    allRoutes.addAll(routes);
+    var dashboard = new DashboardOrigins(locations, security.isEnabled(), config.allowedHosts());
+    routes.forEach(route -> allRoutes.add(route.allowReadsFrom(dashboard::containsOrigin)));
     List<String> allowedHosts = new ArrayList<>(config.allowedHosts());
     allowedHosts.addAll(List.of(node.advertisedHost(), node.clientHost()));
     var policy =
         new AccessPolicy(
-            security.isEnabled(), security::authenticate, config.corsOrigins(), allowedHosts);
+            security.isEnabled(),
+            security::authenticate,
+            config.corsOrigins(),
+            dashboard::containsOrigin,
+            allowedHosts);
 
     var slowViewDetector = new SlowViewDetector(backend.getViewNames(), registry);
     IntFunction<QueryExecutor> executorFactory =

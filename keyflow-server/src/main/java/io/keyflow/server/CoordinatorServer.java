@@ -15,7 +15,6 @@ import io.keyflow.server.config.KeyflowConfig;
 import io.keyflow.worker.restore.HeldEventScanner;
 import java.io.IOException;
 import java.util.ArrayList;
-import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
@@ -71,16 +70,15 @@ public final class CoordinatorServer {
     var routes = new ArrayList<>(Dashboard.createRoutes());
     routes.add(createJobRoute(context));
     routes.addAll(node.getAdminRoutes());
-    List<String> origins = DashboardOrigins.listOrigins(config);
-    routes.replaceAll(route -> route.allowReadsFrom(origins));
     var backend =
         new RegistryBackend(
             context.job().graph().getViewNames(),
             context.environment().getClock(),
-            config.lease().getContactTimeout());
+            config.lease().getContactTimeout(),
+            node::getCoordinators);
     QueryServer server =
         QueryServer.start(
-            config.query().addCorsOrigins(origins),
+            config.query(),
             config.node(),
             context.security(),
             context.environment().getMeterRegistry(),

@@ -1,15 +1,19 @@
 package io.keyflow.server;
 
 import io.keyflow.coordinator.metadata.MetadataQueries;
+import io.keyflow.protocol.CoordinatorConfigurations;
 import io.keyflow.protocol.assignment.LocationTables;
+import io.keyflow.protocol.coordinators.CoordinatorConfiguration;
 import io.keyflow.protocol.metadata.Attempt;
 import io.keyflow.protocol.metadata.ClusterMetadata;
 import io.keyflow.query.backend.AttemptLocations;
 import io.keyflow.query.backend.QueryBackend;
+import io.keyflow.routing.CoordinatorAddresses;
 import io.keyflow.routing.LocationTable;
 import io.keyflow.runtime.Clock;
 import java.time.Duration;
 import java.util.List;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,13 +26,20 @@ public final class RegistryBackend implements QueryBackend {
   private final List<String> viewNames;
   private final Clock clock;
   private final Duration validity;
+  private final Supplier<CoordinatorConfiguration> coordinators;
   private ClusterMetadata tableMetadata = ClusterMetadata.getDefaultInstance();
   private boolean wasCurrent;
   private volatile @Nullable AttemptLocations locations;
+  private volatile String clusterId = "";
   private volatile long validUntilNanos;
 
   /** The table stays current for {@code validity} without a leader, which covers a failover. */
-  public RegistryBackend(List<String> viewNames, Clock clock, Duration validity) {
+  public RegistryBackend(
+      List<String> viewNames,
+      Clock clock,
+      Duration validity,
+      Supplier<CoordinatorConfiguration> coordinators) {
+    this.coordinators = coordinators;
     this.viewNames = viewNames;
     this.clock = clock;
     this.validity = validity;
@@ -40,6 +51,7 @@ public final class RegistryBackend implements QueryBackend {
    * @param caughtUp whether the log had caught up (C6) before {@code metadata} was read
    */
   public boolean refreshStatus(boolean caughtUp, ClusterMetadata metadata) {
+    clusterId = metadata.getClusterId();
     Attempt attempt = metadata.getAttempt();
     boolean tableChanged =
         !MetadataQueries.getEpoch(metadata).equals(MetadataQueries.getEpoch(tableMetadata))
@@ -74,6 +86,11 @@ public final class RegistryBackend implements QueryBackend {
   @Override
   public @Nullable AttemptLocations getAttemptLocations() {
     return locations;
+  }
+
+  @Override
+  public CoordinatorAddresses getCoordinators() {
+    return CoordinatorConfigurations.createAddresses(clusterId, coordinators.get());
   }
 
   @Override

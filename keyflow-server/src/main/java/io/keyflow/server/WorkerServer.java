@@ -50,7 +50,7 @@ public final class WorkerServer {
                 config.worker(),
                 config.shuffle(),
                 config.source()),
-            config.query().addCorsOrigins(DashboardOrigins.listOrigins(config)),
+            config.query(),
             context.security(),
             new WorkerJob(
                 context.job().graph(),

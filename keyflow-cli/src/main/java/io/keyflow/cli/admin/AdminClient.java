@@ -27,6 +27,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.locks.LockSupport;
+import java.util.stream.Stream;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLException;
 import tools.jackson.databind.JsonNode;
@@ -42,15 +43,18 @@ public final class AdminClient implements AutoCloseable {
   private static final Duration RETRY_DELAY = Duration.ofMillis(100);
   private static final int MAX_REDIRECT_COUNT = 5;
 
-  private final List<Endpoint> endpoints;
+  private final List<Endpoint> configuredEndpoints;
   private final String scheme;
   private final Optional<String> token;
   private final HttpClient httpClient;
+  private volatile List<Endpoint> endpoints;
   private volatile Endpoint leader;
   private volatile boolean hasReceivedResponse;
 
   public AdminClient(ClusterAccess access) {
-    this.endpoints = access.coordinators().stream().map(NodeAddress::getHttpEndpoint).toList();
+    this.configuredEndpoints =
+        access.coordinators().stream().map(NodeAddress::getHttpEndpoint).toList();
+    this.endpoints = configuredEndpoints;
     this.leader = endpoints.getFirst();
     this.scheme = access.getHttpScheme();
     this.token = access.readToken();
@@ -61,7 +65,13 @@ public final class AdminClient implements AutoCloseable {
   }
 
   public JsonNode getStatus() {
-    return getJson("/v1/status");
+    JsonNode status = getJson("/v1/status");
+    List<Endpoint> members =
+        parseHttpEndpoints(
+            status.path("coordinators").valueStream().map(member -> member.path("address")));
+    // A configured address stays, because it can be the only route to the cluster.
+    endpoints = Stream.concat(configuredEndpoints.stream(), members.stream()).distinct().toList();
+    return status;
   }
 
   public JsonNode getCheckpoints() {
@@ -83,7 +93,10 @@ public final class AdminClient implements AutoCloseable {
     }
   }
 
-  /** Asks each coordinator in turn, starting with the last known leader, and follows redirects. */
+  /**
+   * Asks each coordinator in turn, starting with the last known leader, and follows redirects. A
+   * worker or a removed coordinator is asked for the present coordinators.
+   */
   public JsonNode getJson(String path) {
     return getJson(path, READ_TIMEOUT);
   }
@@ -108,6 +121,11 @@ public final class AdminClient implements AutoCloseable {
             .map(Endpoint::parse)
             .filter(target -> !askedEndpoints.contains(target) && !candidates.contains(target))
             .ifPresent(candidates::addLast);
+        if (response.statusCode() == 404 || response.statusCode() == 503) {
+          fetchCoordinators(endpoint).stream()
+              .filter(member -> !askedEndpoints.contains(member))
+              .forEach(candidates::add);
+        }
         String body = getSuccessfulBody(response);
         leader = endpoint;
         return Json.MAPPER.readTree(body);
@@ -117,6 +135,24 @@ public final class AdminClient implements AutoCloseable {
     }
     throw new CommandException(
         "No coordinator answered as the leader:\n  " + String.join("\n  ", failures));
+  }
+
+  /** Returns an empty list if {@code node} does not know them. */
+  private List<Endpoint> fetchCoordinators(Endpoint node) {
+    try {
+      JsonNode reply = Json.MAPPER.readTree(getText(node, "/v1/coordinator-addresses"));
+      return parseHttpEndpoints(reply.path("members").valueStream());
+    } catch (CommandException _) {
+      return List.of();
+    }
+  }
+
+  private static List<Endpoint> parseHttpEndpoints(Stream<JsonNode> nodeAddresses) {
+    return nodeAddresses
+        .map(address -> address.asString(""))
+        .filter(address -> !address.isEmpty())
+        .map(address -> NodeAddress.parse(address).getHttpEndpoint())
+        .toList();
   }
 
   /** Sends {@code body} to the leader as JSON. Only a request that was redirected is repeated. */

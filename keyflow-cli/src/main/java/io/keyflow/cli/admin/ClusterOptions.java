@@ -15,7 +15,7 @@ public final class ClusterOptions {
       names = "--cluster",
       split = ",",
       paramLabel = "HOST:PORT",
-      description = "Any of the coordinators, as in cluster.coordinators.")
+      description = "Any of the coordinators, as in cluster.coordinators, or any worker.")
   private List<NodeAddress> coordinators = new ArrayList<>();
 
   @Option(names = "--dir", paramLabel = "D", description = "The directory of a local cluster.")
@@ -43,7 +43,7 @@ public final class ClusterOptions {
     }
     ClusterAccess defaults =
         directory
-            .map(path -> ClusterFile.readFrom(path).createAccess())
+            .map(path -> ClusterFile.readFrom(path).createLiveAccess())
             .orElse(new ClusterAccess(coordinators, Optional.empty(), Optional.empty()));
     var access =
         new ClusterAccess(

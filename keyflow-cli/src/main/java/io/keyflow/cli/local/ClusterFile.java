@@ -54,8 +54,24 @@ public record ClusterFile(
   }
 
   public ClusterAccess createAccess() {
+    return createAccess(selectNodes(NodeRole.COORDINATOR));
+  }
+
+  /** Names running workers instead if no listed coordinator runs, as after their replacement. */
+  public ClusterAccess createLiveAccess() {
+    List<LocalNode> workers = selectRunningNodes(NodeRole.WORKER);
+    return workers.isEmpty() || !selectRunningNodes(NodeRole.COORDINATOR).isEmpty()
+        ? createAccess()
+        : createAccess(workers);
+  }
+
+  private List<LocalNode> selectRunningNodes(NodeRole role) {
+    return selectNodes(role).stream().filter(node -> node.findProcess().isPresent()).toList();
+  }
+
+  private ClusterAccess createAccess(List<LocalNode> entryNodes) {
     return new ClusterAccess(
-        selectNodes(NodeRole.COORDINATOR).stream().map(LocalNode::getAddress).toList(),
+        entryNodes.stream().map(LocalNode::getAddress).toList(),
         Optional.ofNullable(settings.get("security.ca-file")).map(Path::of),
         Optional.ofNullable(settings.get("security.admin-token-file")).map(Path::of));
   }

@@ -4,6 +4,7 @@ import static java.util.stream.Collectors.joining;
 
 import io.keyflow.cli.CommandException;
 import io.keyflow.protocol.NodeAddress;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -69,7 +70,7 @@ final class ClusterLayout {
    */
   static LocalNode planNode(
       ClusterFile file, NodeRole role, int basePort, Path directory, NodeCustomizer customizer) {
-    String name = chooseName(role, file.selectNodes(role));
+    String name = chooseName(role, file.selectNodes(role), directory);
     int port;
     if (file.nodes().isEmpty() && basePort == 0) {
       port = PortAllocator.reserveFreeBlock();
@@ -86,14 +87,19 @@ final class ClusterLayout {
   }
 
   /** Continues from the last node's number, because earlier nodes may have been replaced. */
-  private static String chooseName(NodeRole role, List<LocalNode> nodes) {
+  private static String chooseName(NodeRole role, List<LocalNode> nodes, Path directory) {
     if (role == NodeRole.KAFKA) {
       return nodes.isEmpty() ? "kafka" : "kafka-" + nodes.size();
     }
     String prefix = role + "-";
-    return prefix
-        + (nodes.isEmpty()
-            ? 0
-            : Integer.parseInt(nodes.getLast().name().substring(prefix.length())) + 1);
+    if (nodes.isEmpty()) {
+      return prefix + 0;
+    }
+    int index = Integer.parseInt(nodes.getLast().name().substring(prefix.length())) + 1;
+    // A removed coordinator leaves its disk, which a new member must not have.
+    while (role == NodeRole.COORDINATOR && Files.exists(directory.resolve(prefix + index))) {
+      index++;
+    }
+    return prefix + index;
   }
 }

@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 
 /**
  * Kafka, coordinators and workers as separate processes on this machine, described by {@code
@@ -184,6 +185,29 @@ public final class LocalCluster implements AutoCloseable {
         });
   }
 
+  /**
+   * Starts a coordinator with an empty disk, for {@code keyflow coordinators add}, without waiting
+   * for it.
+   */
+  public synchronized LocalNode startCoordinator() {
+    return changeCluster(
+        () ->
+            launchNode(
+                ClusterLayout.planNode(file, NodeRole.COORDINATOR, 0, directory, customizer)));
+  }
+
+  /** Kills a node, and removes it from {@code cluster.json}. Its data directory remains. */
+  public synchronized void forgetNode(String nodeName) {
+    var _ =
+        changeCluster(
+            () -> {
+              killNode(nodeName);
+              file = file.withoutNode(nodeName);
+              file.writeTo(directory);
+              return file;
+            });
+  }
+
   /** Applies {@code change} to the latest file, which another command may have written. */
   private <T> T changeCluster(Supplier<T> change) {
     return ClusterFileLock.callLocked(
@@ -219,6 +243,9 @@ public final class LocalCluster implements AutoCloseable {
               Integer.toString(node.getAddress().port()),
               "node.data-directory",
               node.dataDirectory()));
+      if (node.role() == NodeRole.COORDINATOR) {
+        settings.computeIfPresent("cluster.coordinators", (_, initial) -> listSeeds(node, initial));
+      }
       settings.putAll(customizer.getSettings(node));
       PrivateFiles.replaceFile(node.getConfigFile(), ConfigFile.formatSettings(settings));
     }
@@ -227,6 +254,16 @@ public final class LocalCluster implements AutoCloseable {
     file = file.withNode(startedNode);
     file.writeTo(directory);
     return startedNode;
+  }
+
+  /** A coordinator that is not one of the {@code initial} members needs the present ones. */
+  private String listSeeds(LocalNode coordinator, String initial) {
+    return List.of(initial.split(",")).contains(coordinator.respAddress())
+        ? initial
+        : file.selectNodes(NodeRole.COORDINATOR).stream()
+            .filter(other -> !other.name().equals(coordinator.name()))
+            .map(LocalNode::respAddress)
+            .collect(Collectors.joining(","));
   }
 
   /** Closes the cluster after any command that is starting a node has recorded its process. */

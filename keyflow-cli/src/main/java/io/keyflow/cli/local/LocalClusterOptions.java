@@ -26,10 +26,10 @@ public record LocalClusterOptions(
     directory = directory.toAbsolutePath().normalize();
     checkSetting(workerCount > 0, "--workers", workerCount, "at least 1");
     checkSetting(
-        coordinatorCount == 1 || coordinatorCount == 3,
+        coordinatorCount == 1 || coordinatorCount == 3 || coordinatorCount == 5,
         "--coordinators",
         coordinatorCount,
-        "1 or 3");
+        "1, 3 or 5");
     checkSetting(basePort >= 0 && basePort <= 65_000, "--base-port", basePort, "from 0 to 65000");
     checkSetting(partitionCount > 0, "--partitions", partitionCount, "at least 1");
   }

@@ -38,6 +38,7 @@ public final class QueryRouter {
   private final RouterEnvironment environment;
   private final TableFetcher fetcher;
   private final TableDiscovery discovery;
+  private final SeedRefresher seedRefresher;
   private final EpochWatches epochWatches;
   private final KeySubscriptions subscriptions;
   private final Set<PendingQuery> queries = new LinkedHashSet<>();
@@ -49,11 +50,12 @@ public final class QueryRouter {
   private boolean hasAbandonedReads;
   private boolean closed;
 
-  public QueryRouter(List<Endpoint> seeds, RouterEnvironment environment) {
+  public QueryRouter(List<Endpoint> configuredSeeds, RouterEnvironment environment) {
+    var seeds = new Seeds(configuredSeeds);
+    this.seedRefresher = new SeedRefresher(seeds, environment);
     this.environment = environment;
-    this.fetcher = new TableFetcher(List.copyOf(seeds), environment, this::onTableChanged);
-    this.discovery =
-        new TableDiscovery(List.copyOf(seeds), environment, fetcher, this::rejectAllQueries);
+    this.fetcher = new TableFetcher(seeds, environment, this::onTableChanged);
+    this.discovery = new TableDiscovery(seeds, environment, fetcher, this::rejectAllQueries);
     this.epochWatches = new EpochWatches(environment, fetcher);
     this.subscriptions = new KeySubscriptions(this, environment);
   }
@@ -102,6 +104,7 @@ public final class QueryRouter {
   public void close() {
     closed = true;
     subscriptions.close();
+    seedRefresher.stop();
     rejectAllQueries(CLOSED_MESSAGE);
     removeIdleQueues();
     discovery.stop();
@@ -119,6 +122,7 @@ public final class QueryRouter {
   /** Records an answer's attempt, which is at least {@link #getHighestAttempt}. */
   void recordAttempt(Endpoint worker, long attempt) {
     highestAttempt = attempt;
+    seedRefresher.setLastResponder(worker);
     discovery.setLastResponder(worker);
     // An attempt is a lower bound of its ownership epochs.
     fetcher.fetchIfNewer(worker, clusterId, highestAttempt);
@@ -177,6 +181,7 @@ public final class QueryRouter {
 
   private void onTableChanged(LocationTable table) {
     subscriptions.onTableChanged();
+    seedRefresher.onTableChanged(table);
     if (!table.getClusterId().equals(clusterId)) {
       switchCluster(table.getClusterId());
       return;

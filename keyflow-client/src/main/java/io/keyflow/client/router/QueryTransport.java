@@ -1,8 +1,10 @@
 package io.keyflow.client.router;
 
+import io.keyflow.routing.CoordinatorAddresses;
 import io.keyflow.routing.Endpoint;
 import io.keyflow.routing.LocationTable;
 import io.keyflow.routing.NodeStatus;
+import java.util.function.Consumer;
 
 /**
  * The router's requests to nodes. Listeners run on the router's thread, never inside the call that
@@ -23,6 +25,9 @@ public interface QueryTransport {
 
   /** Sends {@code KF.LOCATIONS}. */
   void fetchTable(Endpoint node, TableListener listener);
+
+  /** Sends {@code KF.COORDINATORS}. A failure is not reported, because the router repeats it. */
+  void fetchCoordinators(Endpoint node, Consumer<CoordinatorAddresses> listener);
 
   /** Receives the failure of a request. */
   interface FailureListener {

@@ -24,7 +24,7 @@ final class TableDiscovery {
   /** A watched node must report its status within this time, and is then asked again. */
   private static final long PROBE_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(400);
 
-  private final List<Endpoint> seeds;
+  private final Seeds seeds;
   private final RouterEnvironment environment;
   private final TableFetcher fetcher;
   private final Consumer<String> rejectionListener;
@@ -43,7 +43,7 @@ final class TableDiscovery {
 
   /** {@code rejectionListener} receives a seed's non-retryable error before the first table. */
   TableDiscovery(
-      List<Endpoint> seeds,
+      Seeds seeds,
       RouterEnvironment environment,
       TableFetcher fetcher,
       Consumer<String> rejectionListener) {
@@ -52,7 +52,7 @@ final class TableDiscovery {
     this.fetcher = fetcher;
     this.rejectionListener = rejectionListener;
     this.backoff = new Backoff(PROBE_INTERVAL_NANOS, environment.random());
-    this.seedIndex = environment.random().nextInt(seeds.size());
+    this.seedIndex = environment.random().nextInt(seeds.getAddresses().size());
   }
 
   /** Starts discovery unless it is running. Other workers are preferred to the stalled ones. */
@@ -91,7 +91,8 @@ final class TableDiscovery {
   }
 
   String describeDelay() {
-    return "none of the seeds %s supplied a location table (%s)".formatted(seeds, lastFailure);
+    return "none of the seeds %s supplied a location table (%s)"
+        .formatted(seeds.getAddresses(), lastFailure);
   }
 
   private void scheduleProbe(Probe next) {
@@ -103,11 +104,13 @@ final class TableDiscovery {
   }
 
   private Probe selectNextProbe() {
-    if (failedSeedCount == seeds.size()) {
+    List<Endpoint> addresses = seeds.getAddresses();
+    if (failedSeedCount >= addresses.size()) {
       resetFailures();
     }
     Endpoint worker = failedWorkers.size() < MAX_FAILED_WORKER_COUNT ? selectWorker() : null;
-    return worker != null ? new Probe(worker, false) : new Probe(seeds.get(seedIndex), true);
+    seedIndex %= addresses.size();
+    return worker != null ? new Probe(worker, false) : new Probe(addresses.get(seedIndex), true);
   }
 
   private @Nullable Endpoint selectWorker() {
@@ -188,7 +191,7 @@ final class TableDiscovery {
       if (equals(probe)) {
         if (seed) {
           failedSeedCount++;
-          seedIndex = (seedIndex + 1) % seeds.size();
+          seedIndex++;
         } else {
           failedWorkers.add(node);
         }

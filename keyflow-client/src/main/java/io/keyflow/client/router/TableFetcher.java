@@ -2,7 +2,6 @@ package io.keyflow.client.router;
 
 import io.keyflow.routing.Endpoint;
 import io.keyflow.routing.LocationTable;
-import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
@@ -16,15 +15,14 @@ final class TableFetcher {
   /** After this time another node may be asked. A late reply is still used. */
   private static final long FETCH_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
 
-  private final List<Endpoint> seeds;
+  private final Seeds seeds;
   private final RouterEnvironment environment;
   private final Consumer<LocationTable> tableListener;
   private final AtomicLong coordinatorLookupCount = new AtomicLong();
   private @Nullable LocationTable table;
   private @Nullable Fetch currentFetch;
 
-  TableFetcher(
-      List<Endpoint> seeds, RouterEnvironment environment, Consumer<LocationTable> tableListener) {
+  TableFetcher(Seeds seeds, RouterEnvironment environment, Consumer<LocationTable> tableListener) {
     this.seeds = seeds;
     this.environment = environment;
     this.tableListener = tableListener;
@@ -54,7 +52,7 @@ final class TableFetcher {
   private boolean isNewer(Endpoint node, String clusterId, long epoch) {
     return (table != null && table.getClusterId().equals(clusterId))
         ? epoch > table.getEpoch()
-        : seeds.contains(node);
+        : seeds.canIntroduceCluster(node);
   }
 
   private final class Fetch implements QueryTransport.TableListener {

@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import io.keyflow.client.router.Cancellable;
 import io.keyflow.client.router.QueryTransport;
 import io.keyflow.client.router.Timers;
+import io.keyflow.routing.CoordinatorAddresses;
 import io.keyflow.routing.Endpoint;
 import io.keyflow.routing.LocationTable;
 import io.keyflow.routing.NodeStatus;
@@ -15,6 +16,7 @@ import java.util.Map;
 import java.util.concurrent.Future;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,6 +28,7 @@ import org.jspecify.annotations.Nullable;
 public final class NettyQueryTransport implements QueryTransport, Timers {
   private static final byte[] GET = "KF.GET".getBytes(UTF_8);
   private static final byte[] LOCATIONS = "KF.LOCATIONS".getBytes(UTF_8);
+  private static final byte[] COORDINATORS = "KF.COORDINATORS".getBytes(UTF_8);
   private static final long CONNECT_SPREAD_NANOS = TimeUnit.MILLISECONDS.toNanos(750);
 
   private final EventLoop eventLoop;
@@ -85,6 +88,15 @@ public final class NettyQueryTransport implements QueryTransport, Timers {
     var handler =
         new ReplyHandler(reply -> listener.onTable(decodeTable(reply.getPayload())), listener);
     getConnection(node).sendCommand(handler, LOCATIONS);
+  }
+
+  @Override
+  public void fetchCoordinators(Endpoint node, Consumer<CoordinatorAddresses> listener) {
+    var handler =
+        new ReplyHandler(
+            reply -> listener.accept(CoordinatorAddresses.parse(reply.getText())),
+            (cause, retryable) -> {});
+    getConnection(node).sendCommand(handler, COORDINATORS);
   }
 
   private static void deliverReadReply(

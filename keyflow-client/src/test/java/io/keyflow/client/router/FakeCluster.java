@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.keyflow.client.router.QueryTransport.FailureListener;
 import io.keyflow.client.router.QueryTransport.StatusListener;
+import io.keyflow.routing.CoordinatorAddresses;
 import io.keyflow.routing.Endpoint;
 import io.keyflow.routing.KeyGroupRange;
 import io.keyflow.routing.KeyGroups;
@@ -18,6 +19,7 @@ import java.util.Map;
 import java.util.TreeSet;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Consumer;
 
 /** Nodes, a network with a latency of 1 ms per request, and a virtual clock. */
 final class FakeCluster implements QueryTransport, Timers {
@@ -31,6 +33,7 @@ final class FakeCluster implements QueryTransport, Timers {
     final List<StatusListener> watchers = new ArrayList<>();
     final List<PushListener> subscribers = new ArrayList<>();
     LocationTable table;
+    CoordinatorAddresses coordinators;
     boolean ready = true;
     boolean silent;
     boolean refusingConnections;
@@ -99,9 +102,12 @@ final class FakeCluster implements QueryTransport, Timers {
     nowNanos = endNanos;
   }
 
-  /** Returns whether nothing is scheduled, and the nodes have exactly this many watchers. */
+  /**
+   * Returns whether the nodes have exactly this many watchers, and nothing is scheduled but the
+   * refresh of the seeds. A closed router has no watcher, and does not refresh either.
+   */
   boolean isIdleWithWatchers(int expectedWatcherCount) {
-    return events.isEmpty()
+    return events.size() == Math.min(1, expectedWatcherCount)
         && nodes.values().stream().mapToInt(node -> node.watchers.size()).sum()
             == expectedWatcherCount;
   }
@@ -172,6 +178,14 @@ final class FakeCluster implements QueryTransport, Timers {
     Node node = nodes.get(address);
     node.lookupCount++;
     deliverRequest(node, listener, () -> listener.onTable(node.table));
+  }
+
+  @Override
+  public void fetchCoordinators(Endpoint address, Consumer<CoordinatorAddresses> listener) {
+    Node node = nodes.get(address);
+    if (node.coordinators != null) {
+      deliverRequest(node, (cause, retryable) -> {}, () -> listener.accept(node.coordinators));
+    }
   }
 
   private void deliverRequest(Node node, FailureListener listener, Runnable reply) {

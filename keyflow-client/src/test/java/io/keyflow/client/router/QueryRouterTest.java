@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.keyflow.client.router.FakeCluster.Node;
+import io.keyflow.routing.CoordinatorAddresses;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
@@ -307,6 +308,58 @@ class QueryRouterTest {
     assertThat(results).allSatisfy(result -> assertThat(result.attempts).hasSize(2));
     assertThat(deliveredAttempts).isSorted();
     assertThat(cluster.isIdleWithWatchers(2)).isTrue();
+  }
+
+  @Test
+  void idleClientFindsNewWorkersThroughAnAddedCoordinator() {
+    Node added = replaceCoordinator(2);
+    Node worker = cluster.new Node("fourth");
+    cluster.startAttempt("cluster", 6, true, worker);
+    added.table = worker.table;
+    List.of(first, second, third, cluster.coordinator).forEach(node -> node.silent = true);
+
+    Result result = submitQuery(router, 5_000, FIRST_KEY);
+    cluster.advanceMillis(5_000);
+
+    assertThat(result.attempts).containsExactly(6L);
+  }
+
+  @Test
+  void ignoresAnotherClusterAtTheAddressOfARemovedSeed() {
+    replaceCoordinator(2).silent = true;
+    cluster.startAttempt("other", 9, true, cluster.new Node("stranger"));
+    List.of(first, second, third).forEach(node -> node.silent = true);
+
+    Result result = submitQuery(router, 5_000, FIRST_KEY);
+    cluster.advanceMillis(6_000);
+
+    assertThat(result.attempts).isNull();
+  }
+
+  @Test
+  void keepsTheNewestCoordinators() {
+    Node added = replaceCoordinator(3);
+    replaceCoordinator(2).silent = true;
+    Node worker = cluster.new Node("fourth");
+    cluster.startAttempt("restored", 9, true, worker);
+    added.table = worker.table;
+    List.of(first, second, third, cluster.coordinator).forEach(node -> node.silent = true);
+
+    Result result = submitQuery(router, 5_000, FIRST_KEY);
+    cluster.advanceMillis(5_000);
+
+    assertThat(result.attempts).containsExactly(9L);
+  }
+
+  /** Lets the workers name a new coordinator instead of the seed, and the client learn that. */
+  private Node replaceCoordinator(long version) {
+    Node added = cluster.new Node("added-" + version);
+    var coordinators =
+        new CoordinatorAddresses(
+            "cluster", version, List.of(added.address), List.of(cluster.coordinator.address));
+    List.of(first, second, third).forEach(node -> node.coordinators = coordinators);
+    cluster.advanceMillis(5_100);
+    return added;
   }
 
   private QueryRouter createRouter(Node... seeds) {

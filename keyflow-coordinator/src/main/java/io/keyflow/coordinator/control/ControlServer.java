@@ -3,6 +3,8 @@ package io.keyflow.coordinator.control;
 import io.keyflow.coordinator.lease.HeartbeatServer;
 import io.keyflow.coordinator.lease.HeartbeatSession;
 import io.keyflow.coordinator.liveness.FailureDetector;
+import io.keyflow.protocol.control.CoordinatorAnnouncement;
+import io.keyflow.protocol.control.CoordinatorMessage;
 import io.keyflow.protocol.control.Hello;
 import io.keyflow.protocol.control.WorkerDescriptor;
 import io.keyflow.protocol.control.WorkerMessage;
@@ -56,6 +58,7 @@ public final class ControlServer {
   private final FailureDetector detector;
   private final Map<Long, WorkerConnection> connections = new LinkedHashMap<>();
   private Optional<Listener> listener = Optional.empty();
+  private Optional<CoordinatorMessage> announcement = Optional.empty();
 
   public ControlServer(
       Transport transport,
@@ -87,6 +90,15 @@ public final class ControlServer {
     listener = Optional.empty();
   }
 
+  /** Sends {@code latest} to every present and future worker, unless it is unchanged. */
+  public void announceCoordinators(CoordinatorAnnouncement latest) {
+    var message = CoordinatorMessage.newBuilder().setCoordinatorAnnouncement(latest).build();
+    if (!announcement.equals(Optional.of(message))) {
+      announcement = Optional.of(message);
+      connections.values().forEach(connection -> connection.sendMessage(message));
+    }
+  }
+
   private void acceptHello(WorkerConnection accepted) {
     WorkerConnection replaced = connections.put(accepted.getIncarnation(), accepted);
     if (replaced != null) {
@@ -94,6 +106,7 @@ public final class ControlServer {
     }
     detector.recordConnection(
         accepted.getHello().getWorker(), accepted.getHeartbeats()::getLatestReceipt);
+    announcement.ifPresent(accepted::sendMessage);
     listener.ifPresent(current -> current.onConnected(accepted));
   }
 

@@ -1,10 +1,12 @@
 package io.keyflow.coordinator.health;
 
 import io.keyflow.coordinator.log.CoordinatorGroup;
+import io.keyflow.protocol.CoordinatorConfigurations;
 import io.keyflow.runtime.NodeEnvironment;
 import io.keyflow.runtime.Scheduler;
 import io.keyflow.runtime.StallWatchdog;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 
 /**
@@ -48,11 +50,18 @@ public final class ControlThreadMonitor {
   private void checkProgress() {
     Duration stall = watchdog.measureStall();
     isStuck = stall.compareTo(timeout) >= 0;
-    if (!isStuck || !isLeader || group.getPeerNames().isEmpty()) {
+    if (!isStuck || !isLeader) {
+      return;
+    }
+    List<String> followers =
+        CoordinatorConfigurations.listVoterNames(group.getConfiguration()).stream()
+            .filter(name -> !name.equals(group.getMemberName()))
+            .toList();
+    if (followers.isEmpty()) {
       return;
     }
     // The followers' views belong to the control thread, so each follower is tried in turn.
-    String successor = group.getPeerNames().get(transferCount++ % group.getPeerNames().size());
+    String successor = followers.get(transferCount++ % followers.size());
     environment
         .getEventLog()
         .recordEvent(

@@ -88,6 +88,7 @@ public final class CoordinatorReachability {
 
   /** Lets a later leader name the zone of a coordinator that it has never reached as the leader. */
   private void fetchMissingLabels(CoordinatorGroup group) {
+    labelsByPeer.keySet().retainAll(group.getPeerNames());
     for (String peerName : group.getPeerNames()) {
       if (!labelsByPeer.containsKey(peerName)) {
         var _ =

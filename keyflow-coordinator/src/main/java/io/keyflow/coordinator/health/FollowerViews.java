@@ -1,5 +1,7 @@
 package io.keyflow.coordinator.health;
 
+import static io.keyflow.protocol.CoordinatorConfigurations.getMajorityCount;
+
 import com.google.protobuf.InvalidProtocolBufferException;
 import io.keyflow.coordinator.leader.LeaderComponent;
 import io.keyflow.coordinator.leader.LeaderContext;
@@ -9,6 +11,9 @@ import io.keyflow.coordinator.membership.Membership;
 import io.keyflow.coordinator.membership.WorkerSession;
 import io.keyflow.coordinator.status.CoordinatorStatus;
 import io.keyflow.coordinator.status.WaitReason;
+import io.keyflow.protocol.CoordinatorConfigurations;
+import io.keyflow.protocol.coordinators.CoordinatorConfiguration;
+import io.keyflow.protocol.coordinators.CoordinatorMember;
 import io.keyflow.protocol.health.CoordinatorLabels;
 import io.keyflow.protocol.health.CoordinatorView;
 import io.keyflow.protocol.health.CredentialWarning;
@@ -19,6 +24,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletionException;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** Polls the followers for what they can reach, and compares it with the leader's view (L7). */
@@ -39,7 +45,9 @@ public final class FollowerViews implements LeaderComponent {
   private final Membership membership;
   private final CoordinatorGroup group;
   private final CoordinatorReachability reachability;
-  private final List<Follower> followers;
+  private List<Follower> followers = List.of();
+  private CoordinatorConfiguration configuration = CoordinatorConfiguration.getDefaultInstance();
+  private List<String> voterNames = List.of();
 
   public FollowerViews(
       LeaderContext context,
@@ -50,35 +58,40 @@ public final class FollowerViews implements LeaderComponent {
     this.membership = membership;
     this.group = group;
     this.reachability = reachability;
-    this.followers = group.getPeerNames().stream().map(Follower::new).toList();
+    followConfiguration();
   }
 
-  /** Returns whether a majority of the coordinators, this one included, finds a suspect silent. */
+  /** Returns whether a majority of the voters, with this one, finds a suspect silent. */
   public boolean isSilentForMajority(WorkerSession suspect) {
     long voteCount =
-        1
-            + getResponsiveFollowers().stream()
+        (voterNames.contains(group.getMemberName()) ? 1 : 0)
+            + getResponsiveVoters().stream()
                 .filter(follower -> follower.findsSilent(suspect))
                 .count();
-    return voteCount * 2 > followers.size() + 1;
+    return voteCount >= getMajorityCount(voterNames.size());
   }
 
-  /** Returns whether every follower has recently reported that it does not reach {@code worker}. */
-  boolean isMissedByAllFollowers(WorkerSession worker) {
-    return !followers.isEmpty()
-        && followers.stream()
-            .allMatch(
+  /**
+   * Returns whether so many voters have recently missed {@code worker} that it can get no lease.
+   */
+  boolean lacksMajority(WorkerSession worker) {
+    long missingCount =
+        getResponsiveVoters().stream()
+            .filter(
                 follower ->
                     follower.getState() == CoordinatorStatus.State.FOLLOWER
-                        && !follower.incarnations.contains(worker.getIncarnation()));
+                        && !follower.incarnations.contains(worker.getIncarnation()))
+            .count();
+    return voterNames.size() - missingCount < getMajorityCount(voterNames.size());
   }
 
-  /** Returns all coordinators, in the order of their names. */
+  /** Returns all coordinators, in the order in which they joined. */
   public List<CoordinatorStatus> listCoordinators() {
+    List<String> names = CoordinatorConfigurations.listMemberNames(configuration);
     return Stream.concat(
             Stream.of(
                 createStatus(
-                    context.getConfig().name(),
+                    group.getMemberName(),
                     context.getConfig().node(),
                     CoordinatorStatus.State.LEADER)),
             followers.stream()
@@ -88,7 +101,7 @@ public final class FollowerViews implements LeaderComponent {
                             follower.name,
                             reachability.getLabels(follower.name),
                             follower.getState())))
-        .sorted(Comparator.comparing(CoordinatorStatus::name))
+        .sorted(Comparator.comparingInt(status -> names.indexOf(status.name())))
         .toList();
   }
 
@@ -97,7 +110,9 @@ public final class FollowerViews implements LeaderComponent {
     return new CoordinatorStatus(
         name,
         labels.getName(),
-        context.getConfig().addressesByName().getOrDefault(name, ""),
+        CoordinatorConfigurations.findMember(configuration, name)
+            .map(CoordinatorMember::getAddress)
+            .orElse(""),
         labels.getZone(),
         state);
   }
@@ -109,6 +124,7 @@ public final class FollowerViews implements LeaderComponent {
 
   @Override
   public void advance() {
+    followConfiguration();
     Duration interval = computePollInterval();
     followers.forEach(follower -> follower.pollIfDue(interval));
     followers.forEach(Follower::recordStateChange);
@@ -128,6 +144,24 @@ public final class FollowerViews implements LeaderComponent {
     warnings.collectWaitReasons(reasons);
   }
 
+  /** Keeps what is known of each follower that remains a member. */
+  private void followConfiguration() {
+    CoordinatorConfiguration latest = group.getConfiguration();
+    if (latest.equals(configuration)) {
+      return;
+    }
+    configuration = latest;
+    voterNames = CoordinatorConfigurations.listVoterNames(latest);
+    Map<String, Follower> known =
+        followers.stream()
+            .collect(Collectors.toMap(follower -> follower.name, follower -> follower));
+    followers =
+        CoordinatorConfigurations.listMemberNames(latest).stream()
+            .filter(name -> !name.equals(group.getMemberName()))
+            .map(name -> known.getOrDefault(name, new Follower(name)))
+            .toList();
+  }
+
   private Duration computePollInterval() {
     if (membership.getSuspects().isEmpty()) {
       return POLL_INTERVAL;
@@ -143,7 +177,14 @@ public final class FollowerViews implements LeaderComponent {
             MAX_POLL_INTERVAL_WITH_SUSPECTS.toNanos()));
   }
 
-  List<Follower> getResponsiveFollowers() {
+  /** Omits a member that is joining or leaving, which must neither lead nor judge a worker. */
+  List<Follower> getResponsiveVoters() {
+    return getResponsiveFollowers().stream()
+        .filter(follower -> voterNames.contains(follower.name))
+        .toList();
+  }
+
+  private List<Follower> getResponsiveFollowers() {
     return followers.stream().filter(Follower::hasRecentView).toList();
   }
 

@@ -100,7 +100,7 @@ public final class LeadershipTransfer implements LeaderComponent {
     }
     Duration confirmation = getConfirmationDuration();
     // A follower that has failed to take over, for example while it catches up, is tried last.
-    views.getResponsiveFollowers().stream()
+    views.getResponsiveVoters().stream()
         .filter(
             follower ->
                 Advantage.ORDER.compare(computeAdvantage(follower, confirmation), Advantage.NONE)
@@ -115,7 +115,7 @@ public final class LeadershipTransfer implements LeaderComponent {
 
   @Override
   public void collectWaitReasons(List<WaitReason> reasons) {
-    List<Follower> followers = views.getResponsiveFollowers();
+    List<Follower> followers = views.getResponsiveVoters();
     followers.stream()
         .flatMap(follower -> describeLeaderGap(follower, unhealthyTimeout).stream())
         .findFirst()

@@ -66,7 +66,7 @@ final class LeaseLossDetector {
           if (member.getDescriptor().getMachine().equals(machine)) {
             workers.add(member);
           } else if (context.getStoreAccess() == StoreAccess.OWNED
-              && followerViews.isMissedByAllFollowers(member)) {
+              && followerViews.lacksMajority(member)) {
             otherWorkers.add(member);
           }
         });

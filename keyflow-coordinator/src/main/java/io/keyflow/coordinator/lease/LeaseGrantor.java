@@ -1,10 +1,12 @@
 package io.keyflow.coordinator.lease;
 
 import io.keyflow.coordinator.metadata.MetadataQueries;
+import io.keyflow.protocol.CoordinatorConfigurations;
 import io.keyflow.protocol.control.CoordinatorMessage;
 import io.keyflow.protocol.control.HeartbeatReceipt;
 import io.keyflow.protocol.control.LeaseGrant;
 import io.keyflow.protocol.control.LeaseRequest;
+import io.keyflow.protocol.coordinators.CoordinatorConfiguration;
 import io.keyflow.protocol.metadata.ClusterMetadata;
 import io.keyflow.runtime.Clock;
 import io.keyflow.runtime.Scheduler;
@@ -12,13 +14,13 @@ import io.keyflow.runtime.config.LeaseConfig;
 import java.time.Duration;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
-import java.util.function.IntSupplier;
 import java.util.function.Supplier;
 
 /**
@@ -32,10 +34,12 @@ import java.util.function.Supplier;
  * </pre>
  *
  * Two majorities share a coordinator, so two attempts never have a lease at the same time (L3).
- * {@code models/quorum-lease.pml} checks this rule.
+ * Each grant names the voters of the applied configuration, and only their grants count (L8). A
+ * member without a vote grants too, and a removed one does not. {@code models/quorum-lease.pml} and
+ * {@code models/lease-membership.pml} check these rules.
  *
  * <p>Thread ownership: the liveness thread, which does no other work. Any thread may call {@link
- * #hasStarted}.
+ * #hasStarted} and {@link #getConfigurationId}.
  *
  * <p>Invariant: after STARTING, every grant that a worker can still use is for {@code
  * grantedAttempt}, which never decreases, and is in {@code expiriesByIncarnation}.
@@ -59,10 +63,12 @@ public final class LeaseGrantor {
    * This coordinator's copy of the log.
    *
    * @param isCaughtUp whether {@code metadata} now includes every entry committed before this start
-   * @param memberCount the number of coordinators
+   * @param memberName returns empty text for an empty disk, until {@code isCaughtUp} is true
    */
   public record LogView(
-      Supplier<ClusterMetadata> metadata, BooleanSupplier isCaughtUp, IntSupplier memberCount) {}
+      Supplier<ClusterMetadata> metadata,
+      BooleanSupplier isCaughtUp,
+      Supplier<String> memberName) {}
 
   private record Request(
       long incarnation,
@@ -72,7 +78,6 @@ public final class LeaseGrantor {
       long receiptNanos,
       Consumer<CoordinatorMessage> replySender) {}
 
-  private final String name;
   private final LeaseConfig config;
   private final Clock clock;
   private final Scheduler scheduler;
@@ -89,12 +94,12 @@ public final class LeaseGrantor {
   private Set<Long> members = Set.of();
   private long startupEndNanos;
   private long grantedAttempt;
-  private int coordinatorCount;
+  private boolean isMember;
+  private List<String> voterNames = List.of();
+  private volatile long configurationId;
 
   /** The previous process of this coordinator must have ended. */
-  public LeaseGrantor(
-      String name, LeaseConfig config, Clock clock, Scheduler scheduler, LogView log) {
-    this.name = name;
+  public LeaseGrantor(LeaseConfig config, Clock clock, Scheduler scheduler, LogView log) {
     this.config = config;
     this.clock = clock;
     this.scheduler = scheduler;
@@ -105,6 +110,11 @@ public final class LeaseGrantor {
   /** Returns whether the wait after this coordinator's start is over. */
   public boolean hasStarted() {
     return state == State.FENCING || state == State.GRANTING;
+  }
+
+  /** Returns an ID below which this process will name no configuration in a grant. */
+  public long getConfigurationId() {
+    return configurationId;
   }
 
   boolean isFencing() {
@@ -132,14 +142,26 @@ public final class LeaseGrantor {
       members = MetadataQueries.getLeaseHolders(metadata);
       expiriesByIncarnation.values().removeIf(expiry -> expiry <= clock.getElapsedNanos());
     }
+    boolean haveCoordinatorsChanged =
+        metadata.getCoordinators().getVersion() != previous.getCoordinators().getVersion();
+    if (haveCoordinatorsChanged) {
+      applyConfiguration(metadata.getCoordinators());
+    }
     if (state != State.GRANTING) {
       endWaitIfDue();
     } else if (metadata.getAttempt().getNumber() != grantedAttempt) {
       state = State.FENCING;
       endWaitIfDue();
-    } else if (haveMembersChanged) {
+    } else if (haveMembersChanged || haveCoordinatorsChanged) {
       grantPendingRequests();
     }
+  }
+
+  private void applyConfiguration(CoordinatorConfiguration configuration) {
+    isMember =
+        CoordinatorConfigurations.findMember(configuration, log.memberName().get()).isPresent();
+    voterNames = CoordinatorConfigurations.listVoterNames(configuration);
+    configurationId = configuration.getId();
   }
 
   /** Applies the releases in {@code heartbeat}, and replies with a grant or else a receipt. */
@@ -191,7 +213,6 @@ public final class LeaseGrantor {
     timer.cancel();
     state = State.GRANTING;
     grantedAttempt = metadata.getAttempt().getNumber();
-    coordinatorCount = log.memberCount().getAsInt();
     grantPendingRequests();
   }
 
@@ -218,6 +239,7 @@ public final class LeaseGrantor {
 
   private boolean grantIfAllowed(Request request) {
     if (state != State.GRANTING
+        || !isMember
         || request.attempt() != grantedAttempt
         || !members.contains(request.incarnation())) {
       return false;
@@ -237,7 +259,8 @@ public final class LeaseGrantor {
                         .setDurationNanos(durationNanos)
                         .setIncarnation(request.incarnation())
                         .setAttempt(request.attempt())
-                        .setCoordinatorCount(coordinatorCount))
+                        .setConfigurationId(configurationId)
+                        .addAllVoterNames(voterNames))
                 .build());
     return true;
   }
@@ -245,7 +268,7 @@ public final class LeaseGrantor {
   private LeaseGrant.Builder createClockReading(Request request) {
     return LeaseGrant.newBuilder()
         .setHeartbeatSequence(request.sequence())
-        .setCoordinatorName(name)
+        .setCoordinatorName(log.memberName().get())
         .setUptimeNanos(request.receiptNanos() - startNanos)
         .setProcessId(startNanos)
         .setWallMillis(

@@ -3,6 +3,8 @@ package io.keyflow.coordinator.reconfiguration;
 import com.google.protobuf.InvalidProtocolBufferException;
 import io.keyflow.coordinator.leader.LeaderContext;
 import io.keyflow.coordinator.log.CoordinatorGroup;
+import io.keyflow.protocol.CoordinatorConfigurations;
+import io.keyflow.protocol.coordinators.CoordinatorConfiguration;
 import io.keyflow.protocol.health.CoordinatorView;
 import java.time.Duration;
 import java.util.HashMap;
@@ -61,6 +63,30 @@ final class MemberViews {
 
   boolean isReady(String name) {
     return findView(name).filter(CoordinatorView::getReady).isPresent();
+  }
+
+  /** Throws if a worker that reaches a majority of the present voters would then reach none. */
+  void checkLeasesContinue(CoordinatorConfiguration current, CoordinatorConfiguration next) {
+    Set<Long> workers = listWorkersWithMajority(current);
+    Set<Long> cutOff = new HashSet<>(workers);
+    cutOff.removeAll(listWorkersWithMajority(next));
+    if (!cutOff.isEmpty()) {
+      throw MemberChanges.createRefusal(
+          "%d of %d workers would reach no majority of the remaining coordinators, and lose their leases. `keyflow status` names the coordinator that they miss; repair or remove that one first."
+              .formatted(cutOff.size(), workers.size()));
+    }
+  }
+
+  private Set<Long> listWorkersWithMajority(CoordinatorConfiguration configuration) {
+    List<String> voters = CoordinatorConfigurations.listVoterNames(configuration);
+    Map<Long, Integer> voterCountsByWorker = new HashMap<>();
+    voters.stream()
+        .flatMap(name -> findView(name).stream())
+        .flatMap(view -> view.getHeartbeatSequencesMap().keySet().stream())
+        .forEach(worker -> voterCountsByWorker.merge(worker, 1, Integer::sum));
+    int majorityCount = CoordinatorConfigurations.getMajorityCount(voters.size());
+    voterCountsByWorker.values().removeIf(count -> count < majorityCount);
+    return voterCountsByWorker.keySet();
   }
 
   private static CoordinatorView parseView(byte[] encoded) {

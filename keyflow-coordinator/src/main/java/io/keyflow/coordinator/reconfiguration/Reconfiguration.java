@@ -96,10 +96,16 @@ public final class Reconfiguration implements LeaderComponent {
               Set<String> readyNames =
                   names.stream().filter(views::isReady).collect(Collectors.toSet());
               return submitRequest(
-                  latest ->
-                      MemberChanges.isChanging(latest, address) && !MemberChanges.isAddition(latest)
-                          ? latest
-                          : MemberChanges.startRemoval(latest, address, readyNames));
+                  latest -> {
+                    if (MemberChanges.isChanging(latest, address)
+                        && !MemberChanges.isAddition(latest)) {
+                      return latest;
+                    }
+                    CoordinatorConfiguration next =
+                        MemberChanges.startRemoval(latest, address, readyNames);
+                    views.checkLeasesContinue(latest, next);
+                    return next;
+                  });
             });
   }
 

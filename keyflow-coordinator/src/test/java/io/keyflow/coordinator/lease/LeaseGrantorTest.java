@@ -6,6 +6,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.keyflow.coordinator.control.ControlServer;
 import io.keyflow.coordinator.liveness.FailureDetector;
+import io.keyflow.protocol.CoordinatorConfigurations;
+import io.keyflow.protocol.NodeAddress;
 import io.keyflow.protocol.control.CoordinatorMessage;
 import io.keyflow.protocol.control.Hello;
 import io.keyflow.protocol.control.LeaseGrant;
@@ -34,6 +36,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /** One coordinator's grants, while its control thread runs no task. All times are virtual. */
@@ -44,7 +47,15 @@ class LeaseGrantorTest {
 
   private final EventQueue events = new EventQueue();
   private final SimulatedNetwork network = new SimulatedNetwork(events);
-  private final ClusterMetadata.Builder metadata = ClusterMetadata.newBuilder();
+  private final ClusterMetadata.Builder metadata =
+      ClusterMetadata.newBuilder()
+          .setCoordinators(
+              CoordinatorConfigurations.createInitial(
+                      IntStream.range(0, 3)
+                          .mapToObj(index -> new NodeAddress("coordinator-" + index, 7000))
+                          .toList())
+                  .toBuilder()
+                  .setVersion(1));
   private final List<Runnable> controlTasks = new ArrayList<>();
   private boolean isCaughtUp = true;
   private LeaseGrantor grantor;
@@ -61,8 +72,30 @@ class LeaseGrantorTest {
     assertThat(member.requestLease(3)).isFalse();
     assertThat(member.requestLease(2)).isTrue();
     assertThat(member.getLastGrant().getDurationNanos()).isEqualTo(TIMEOUT.toNanos());
-    assertThat(member.getLastGrant().getCoordinatorCount()).isEqualTo(3);
+    assertThat(member.getLastGrant().getVoterNamesList())
+        .containsExactly("coordinator-0", "coordinator-1", "coordinator-2");
     assertThat(stranger.receiptCount).isOne();
+  }
+
+  /** L8. */
+  @Test
+  void namesTheAppliedConfigurationAndGrantsNothingOnceRemoved() {
+    startWithAttempt(1);
+    var worker = new Worker(1);
+
+    metadata.getCoordinatorsBuilder().setVersion(2).setId(1).getMembersBuilder(0).setVoter(false);
+    applyMetadata();
+
+    assertThat(grantor.getConfigurationId()).isOne();
+    assertThat(worker.requestLease(1)).isTrue();
+    assertThat(worker.getLastGrant().getConfigurationId()).isOne();
+    assertThat(worker.getLastGrant().getVoterNamesList())
+        .containsExactly("coordinator-1", "coordinator-2");
+
+    metadata.getCoordinatorsBuilder().setVersion(3).removeMembers(0);
+    applyMetadata();
+
+    assertThat(worker.requestLease(1)).isFalse();
   }
 
   @Test
@@ -300,11 +333,10 @@ class LeaseGrantorTest {
     LeaseConfig config = Settings.bind(LeaseConfig.class, Map.of());
     grantor =
         new LeaseGrantor(
-            ENDPOINT.host(),
             config,
             process.getClock(),
             datagrams.getScheduler(),
-            new LeaseGrantor.LogView(metadata::build, () -> isCaughtUp, () -> 3));
+            new LeaseGrantor.LogView(metadata::build, () -> isCaughtUp, ENDPOINT::host));
     var detector =
         new FailureDetector(
             process,

@@ -1,5 +1,6 @@
 package io.keyflow.query.backend;
 
+import io.keyflow.routing.CoordinatorAddresses;
 import io.keyflow.routing.Endpoint;
 import io.keyflow.routing.LocationTable;
 import java.util.List;
@@ -63,6 +64,11 @@ public interface QueryBackend {
   /** Returns the RESP addresses of the workers that the present handoff adds. */
   default List<Endpoint> getJoiningWorkers() {
     return List.of();
+  }
+
+  /** Returns the newest list of coordinators that this node knows, or null before the first. */
+  default @Nullable CoordinatorAddresses getCoordinators() {
+    return null;
   }
 
   /** Returns the result of {@code /readyz}. */

@@ -2,6 +2,7 @@ package io.keyflow.query.execution;
 
 import io.keyflow.query.backend.AttemptLocations;
 import io.keyflow.query.backend.QueryBackend;
+import io.keyflow.routing.CoordinatorAddresses;
 import io.keyflow.routing.Endpoint;
 import io.keyflow.routing.LocationTable;
 import io.keyflow.routing.NodeStatus;
@@ -16,6 +17,9 @@ public final class LocationService {
   /** The error text for a node without a current table. */
   public static final String ISOLATED_MESSAGE =
       "This node has no current location table: the cluster is starting, or the leader is unreachable. Retry on any node.";
+
+  public static final String NO_COORDINATORS_MESSAGE =
+      "This node does not know the coordinators yet. Retry on any node.";
 
   private final QueryBackend backend;
   private final Endpoint respAddress;
@@ -61,6 +65,11 @@ public final class LocationService {
 
   public List<Endpoint> getJoiningWorkers() {
     return backend.getJoiningWorkers();
+  }
+
+  /** Is also available without a leader, so that a client can find one. */
+  public @Nullable CoordinatorAddresses getCoordinators() {
+    return backend.getCoordinators();
   }
 
   public NodeStatus getStatus() {

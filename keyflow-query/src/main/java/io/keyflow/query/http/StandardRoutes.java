@@ -9,6 +9,7 @@ import io.keyflow.http.HttpRoute;
 import io.keyflow.query.backend.AttemptLocations;
 import io.keyflow.query.execution.LocationService;
 import io.keyflow.query.execution.TableEncoding;
+import io.keyflow.routing.CoordinatorAddresses;
 import io.keyflow.routing.KeyGroupRange;
 import io.keyflow.routing.KeyGroups;
 import io.keyflow.routing.LocationTable;
@@ -54,6 +55,10 @@ public final class StandardRoutes {
             LOCATIONS_PATH + "/{key}",
             Permission.READ,
             request -> completedFuture(getOwner(request.getPathParameter("key"), locations))),
+        HttpRoute.get(
+            "/v1/coordinator-addresses",
+            Permission.READ,
+            _ -> completedFuture(getCoordinators(locations))),
         HttpRoute.get("/metrics", Permission.READ, _ -> completedFuture(getMetrics(registry))),
         HttpRoute.get(HEALTH_PATH, Permission.NONE, _ -> completedFuture(OK)),
         HttpRoute.get(
@@ -111,6 +116,23 @@ public final class StandardRoutes {
     return request.headers().getOrDefault("if-none-match", "").contains(etag)
         ? ApiResponse.ofJson(304, response.getBody()).withHeader(ETAG, etag)
         : response;
+  }
+
+  private static ApiResponse getCoordinators(LocationService locations) {
+    CoordinatorAddresses coordinators = locations.getCoordinators();
+    if (coordinators == null) {
+      return ApiResponse.ofError(503, LocationService.NO_COORDINATORS_MESSAGE);
+    }
+    return ApiResponse.ofJson(
+        200,
+        encodeObject(
+            json -> {
+              json.writeStringProperty("cluster_id", coordinators.clusterId());
+              json.writeNumberProperty("version", coordinators.version());
+              json.writeArrayPropertyStart("members");
+              coordinators.members().forEach(member -> json.writeString(member.toString()));
+              json.writeEndArray();
+            }));
   }
 
   private static ApiResponse getOwner(String key, LocationService locations) {

@@ -4,6 +4,7 @@ import static java.util.stream.Collectors.joining;
 
 import io.keyflow.query.execution.LocationService;
 import io.keyflow.query.execution.TableEncoding;
+import io.keyflow.routing.CoordinatorAddresses;
 import io.keyflow.routing.Endpoint;
 import io.keyflow.routing.LocationTable;
 import java.util.function.BiConsumer;
@@ -57,6 +58,15 @@ final class ClusterCommands {
 
   void executeLocations(RespWriter writer) {
     writeTable(writer, binaryTable);
+  }
+
+  void executeCoordinators(RespWriter writer) {
+    CoordinatorAddresses coordinators = locations.getCoordinators();
+    if (coordinators == null) {
+      writer.writeError("CLUSTERDOWN", LocationService.NO_COORDINATORS_MESSAGE);
+    } else {
+      writer.writeBulkString(coordinators.toString());
+    }
   }
 
   private void writeTable(RespWriter writer, TableEncoding<LocationTable, byte[]> encoding) {

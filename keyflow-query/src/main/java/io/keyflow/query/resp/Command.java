@@ -20,6 +20,7 @@ enum Command {
   KF_JOINING(1, 1, 0),
   KF_WITNESS(3, 3, 0),
   KF_LOCATIONS(1, 1, 0),
+  KF_COORDINATORS(1, 1, 0),
   KF_RECORDS(1, 1, 0),
   PING(1, 2, 0),
   CLUSTER(2, 3, 0),

@@ -117,6 +117,7 @@ public final class RespService {
         case KF_JOINING -> clusterCommands.executeJoining(writer);
         case KF_WITNESS -> executeWitness(connection, request, writer);
         case KF_LOCATIONS -> clusterCommands.executeLocations(writer);
+        case KF_COORDINATORS -> clusterCommands.executeCoordinators(writer);
         case KF_RECORDS -> writer.writeBulkString(String.join(" ", jobRecords.get()));
         case CLUSTER -> clusterCommands.executeCluster(request, writer);
         case PING -> session.executePing(request, connection.isInResp2SubscriberMode());

@@ -88,8 +88,7 @@ public final class LeaseConfirmer {
               .register(registry));
     }
     selector =
-        new WitnessSelector(
-            localAddress, localBootId, lease.coordinators(), transport, this::applyNodeReading);
+        new WitnessSelector(localAddress, localBootId, lease, transport, this::applyNodeReading);
     selector.requestBaseReadings();
     scheduler.scheduleRepeatedly(BASE_INTERVAL, this::refreshWitnesses);
   }

@@ -1,5 +1,6 @@
 package io.keyflow.query.witness;
 
+import io.keyflow.query.backend.WitnessedLease;
 import io.keyflow.routing.BootId;
 import io.keyflow.routing.Endpoint;
 import io.keyflow.routing.LocationTable;
@@ -28,6 +29,7 @@ final class WitnessSelector {
 
   private final String localHost;
   private final long localBootId;
+  private final WitnessedLease lease;
   private final WitnessTransport transport;
   private final WitnessNode.ReadingListener listener;
   private final RandomGenerator random;
@@ -38,11 +40,12 @@ final class WitnessSelector {
   private final Set<String> excludedHosts = new HashSet<>();
 
   private List<WorkerLocation> members = List.of();
+  private List<Endpoint> voterAddresses = List.of();
 
   WitnessSelector(
       Endpoint localAddress,
       long localBootId,
-      List<Endpoint> coordinatorAddresses,
+      WitnessedLease lease,
       WitnessTransport transport,
       WitnessNode.ReadingListener listener) {
     this.localHost = localAddress.host();
@@ -50,9 +53,7 @@ final class WitnessSelector {
     this.transport = transport;
     this.listener = listener;
     random = new SplittableRandom(localBootId ^ localAddress.toString().hashCode());
-    for (Endpoint address : coordinatorAddresses) {
-      coordinators.add(new WitnessNode(address, transport, listener));
-    }
+    this.lease = lease;
   }
 
   /** Returns false if a pause of this worker also stops a majority of the coordinators. */
@@ -75,6 +76,7 @@ final class WitnessSelector {
 
   /** Returns the nodes that are witnesses, or may turn out to be. */
   List<WitnessNode> listWitnesses() {
+    followVoters();
     return workers.size() >= MIN_WORKER_COUNT
         ? workers
         : Stream.concat(workers.stream(), coordinators.stream()).toList();
@@ -82,6 +84,7 @@ final class WitnessSelector {
 
   /** Renews the witnesses' base readings, and the boot IDs on which an exemption depends. */
   void requestBaseReadings() {
+    followVoters();
     Stream.concat(
             listWitnesses().stream(),
             coordinators.stream()
@@ -106,17 +109,14 @@ final class WitnessSelector {
   }
 
   private void replaceWorkers(Predicate<WitnessNode> condition) {
-    workers.stream().filter(condition).forEach(node -> node.getLink().close());
-    workers.removeIf(condition);
+    removeNodes(workers, condition);
     while (workers.size() < MAX_WORKER_COUNT) {
       List<Endpoint> candidates =
           members.stream().map(WorkerLocation::respAddress).filter(this::isOnUnusedHost).toList();
       if (candidates.isEmpty()) {
         return;
       }
-      Endpoint address = candidates.get(random.nextInt(candidates.size()));
-      workers.add(new WitnessNode(address, transport, listener));
-      workers.getLast().getLink().sendRequest(BASE_SEQUENCE);
+      addNode(workers, candidates.get(random.nextInt(candidates.size())));
     }
   }
 
@@ -126,7 +126,35 @@ final class WitnessSelector {
         && workers.stream().noneMatch(node -> node.getAddress().host().equals(address.host()));
   }
 
+  @SuppressWarnings("ReferenceEquality") // Each query calls this, and the list is immutable.
+  private void followVoters() {
+    List<Endpoint> addresses = lease.voters().get();
+    if (addresses == voterAddresses) {
+      return;
+    }
+    removeNodes(coordinators, node -> !addresses.contains(node.getAddress()));
+    addresses.stream()
+        .filter(address -> !voterAddresses.contains(address))
+        .forEach(address -> addNode(coordinators, address));
+    voterAddresses = addresses;
+  }
+
+  private void addNode(List<WitnessNode> nodes, Endpoint address) {
+    nodes.add(new WitnessNode(address, transport, listener));
+    nodes.getLast().getLink().sendRequest(BASE_SEQUENCE);
+  }
+
+  private static void removeNodes(List<WitnessNode> nodes, Predicate<WitnessNode> condition) {
+    nodes.stream().filter(condition).forEach(node -> node.getLink().close());
+    nodes.removeIf(condition);
+  }
+
+  /** A majority of outdated voters need not overlap with any majority that can grant a lease. */
   private boolean sharesKernelWithMajority(boolean requiresSameAddress) {
+    if (!lease.areVotersCurrent().getAsBoolean()) {
+      return false;
+    }
+    followVoters();
     int count = 0;
     for (int index = 0; index < coordinators.size(); index++) {
       WitnessNode node = coordinators.get(index);

@@ -28,6 +28,8 @@ class LeaseConfirmerTest {
   private final List<Request> requests = new ArrayList<>();
   private long nowNanos;
   private LeaseTerm term = LeaseTerm.NONE;
+  private List<Endpoint> voters;
+  private boolean areVotersCurrent = true;
   private LeaseConfirmer confirmer;
 
   @Test
@@ -121,7 +123,27 @@ class LeaseConfirmerTest {
     assertThat(confirmer.needsWitness()).isFalse();
   }
 
+  /** L8. */
+  @Test
+  void trustsTheLocalClockOnlyWhileAMajorityOfTheCurrentVotersSharesIt() {
+    startWorker(List.of("a1"), "a1");
+    assertThat(confirmer.needsWitness()).isFalse();
+
+    areVotersCurrent = false;
+    assertThat(confirmer.needsWitness()).isTrue();
+
+    areVotersCurrent = true;
+    voters = List.of(new Endpoint("x1", 8000));
+    assertThat(confirmer.needsWitness()).isTrue();
+    answerRequests();
+    renewLease();
+    InputConfirmation connection = receiveQuery();
+    answerRequests();
+    assertThat(connection.checkQuery(1)).isNotIn(Decision.WAIT, Decision.REFUSE);
+  }
+
   private void startWorker(List<String> coordinatorHosts, String... workerHosts) {
+    voters = coordinatorHosts.stream().map(host -> new Endpoint(host, 8000)).toList();
     timers.freezeTime();
     var clock =
         new Clock() {
@@ -138,11 +160,7 @@ class LeaseConfirmerTest {
     List<Endpoint> workers = Stream.of(workerHosts).map(host -> new Endpoint(host, 7000)).toList();
     confirmer =
         new LeaseConfirmer(
-            new WitnessedLease(
-                clock,
-                () -> term,
-                coordinatorHosts.stream().map(host -> new Endpoint(host, 8000)).toList(),
-                () -> {}),
+            new WitnessedLease(clock, () -> term, () -> voters, () -> areVotersCurrent, () -> {}),
             workers.getFirst(),
             'a',
             (node, listener) ->

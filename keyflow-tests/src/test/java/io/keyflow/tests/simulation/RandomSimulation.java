@@ -5,6 +5,7 @@ import io.keyflow.tests.simulation.check.TimeChecker;
 import io.keyflow.tests.simulation.cluster.ClusterDriver;
 import io.keyflow.tests.simulation.cluster.ClusterSpec;
 import io.keyflow.tests.simulation.cluster.SimulatedCluster;
+import io.keyflow.tests.simulation.cluster.SimulatedMemberOperator;
 import io.keyflow.tests.simulation.cluster.SimulatedOperator;
 import io.keyflow.tests.simulation.fault.FaultSchedule;
 import io.keyflow.tests.simulation.workload.JobShape;
@@ -34,6 +35,7 @@ public record RandomSimulation(long seed, int workerCount) {
       long attemptCount,
       long startedHandoffCount,
       long switchedHandoffCount,
+      long voterChangeCount,
       long checkpointCount,
       long savepointCount,
       long answerCount,
@@ -41,7 +43,7 @@ public record RandomSimulation(long seed, int workerCount) {
       long simulatedSeconds,
       Map<ReplicationCase, Long> replicationCounts,
       Map<TimeChecker.Case, Long> timeCounts) {
-    static final Coverage NONE = new Coverage(0, 0, 0, 0, 0, 0, 0, 0, 0, 0, Map.of(), Map.of());
+    static final Coverage NONE = new Coverage(0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, Map.of(), Map.of());
 
     Coverage add(Coverage other) {
       return new Coverage(
@@ -50,6 +52,7 @@ public record RandomSimulation(long seed, int workerCount) {
           attemptCount + other.attemptCount,
           startedHandoffCount + other.startedHandoffCount,
           switchedHandoffCount + other.switchedHandoffCount,
+          voterChangeCount + other.voterChangeCount,
           checkpointCount + other.checkpointCount,
           savepointCount + other.savepointCount,
           answerCount + other.answerCount,
@@ -76,16 +79,22 @@ public record RandomSimulation(long seed, int workerCount) {
       if (events.drawBoolean(0.8)) {
         driver.waitUntilServing(1);
       }
-      int faultCount = new FaultSchedule(cluster, hasFrequentMoves()).runFaults(FAULT_PERIOD);
+      var schedule = new FaultSchedule(cluster, hasFrequentMoves());
+      if (seed % 11 > 8) {
+        schedule.startMemberChanges();
+      }
+      int faultCount = schedule.runFaults(FAULT_PERIOD);
       events.scheduleRepeatedly(
           () -> Duration.ofSeconds(5), new SimulatedOperator(cluster)::retryTimedOutEvents);
       driver.verifyFinalState();
+      new SimulatedMemberOperator(cluster).waitUntilChangeEnds();
       return new Coverage(
           1,
           faultCount,
           cluster.getMetadata().getAttempt().getNumber(),
           cluster.getEventCount("handoff_started"),
           cluster.getEventCount("handoff_switched"),
+          cluster.getMetadata().getCoordinators().getId(),
           cluster.getCheckpointChecker().getCompletedCount(),
           cluster.getCheckpointChecker().getSavepointCount(),
           cluster.getAnswerChecker().getAnswerCount(),
@@ -141,6 +150,9 @@ public record RandomSimulation(long seed, int workerCount) {
     settings.put("checkpoint.backups", Boolean.toString(seed % 5 != 4));
     settings.put("source.serve-while-behind", Boolean.toString(seed % 2 == 1));
     settings.put("source.max-timer-delay", seed % 17 < 2 ? "3s" : "30s");
+    if (seed % 13 < 3) {
+      settings.put("cluster.coordinators", ClusterSpec.FIVE_COORDINATORS);
+    }
     RandomGenerator random = events.getRandom();
     return new ClusterSpec(
         workerCount == 0 ? events.drawElement(List.of(1, 2, 3, 3, 4, 4, 5, 7)) : workerCount,

@@ -31,6 +31,7 @@ class RandomSimulationTest {
     assertThat(coverage.startedHandoffCount() - coverage.switchedHandoffCount())
         .as("interrupted handoffs")
         .isGreaterThan(SEED_COUNT / 5);
+    assertThat(coverage.voterChangeCount()).isGreaterThan(SEED_COUNT / 4);
     assertThat(coverage.savepointCount()).isGreaterThan(SEED_COUNT / 10);
     assertReplicationCoverage(coverage.replicationCounts());
     for (TimeChecker.Case timeCase : TimeChecker.Case.values()) {

@@ -1,12 +1,15 @@
 package io.keyflow.worker.control;
 
+import io.keyflow.api.connector.CheckpointStore;
 import io.keyflow.protocol.NodeAddress;
+import io.keyflow.protocol.control.CoordinatorAnnouncement;
 import io.keyflow.protocol.control.CoordinatorMessage;
 import io.keyflow.protocol.control.Hello;
 import io.keyflow.protocol.control.Ping;
 import io.keyflow.protocol.control.Rejection;
 import io.keyflow.protocol.control.WorkerMessage;
 import io.keyflow.protocol.control.WorkerReport;
+import io.keyflow.protocol.coordinators.CoordinatorMember;
 import io.keyflow.runtime.Backoff;
 import io.keyflow.runtime.Clock;
 import io.keyflow.runtime.NodeEnvironment;
@@ -18,17 +21,24 @@ import io.keyflow.runtime.transport.Transport;
 import io.netty.buffer.ByteBuf;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Keeps a connection to every coordinator and tracks which one leads. A new leader announces itself
- * on a connection that is already open, so finding it takes no timeout, even if the old one is only
- * paused.
+ * Keeps a connection to every member in the {@link CoordinatorDirectory}, and tracks which one
+ * leads. A new leader announces itself on a connection that is already open, so finding it takes no
+ * timeout, even if the old one is only paused.
  *
  * <p>Thread ownership: the control transport's thread.
  *
@@ -51,7 +61,13 @@ final class CoordinatorLink {
   private final LeaseConfig leaseConfig;
   private final Consumer<CoordinatorMessage> receiver;
   private final LeaseRenewer renewer;
-  private final List<Peer> peers;
+  private final CoordinatorDirectory directory;
+  private final CoordinatorLookup lookup;
+  private final Map<NodeAddress, Peer> peers = new LinkedHashMap<>();
+
+  /** The member that has last announced itself at each address. */
+  private final Map<NodeAddress, String> namesByAddress = new HashMap<>();
+
   private Hello hello;
   private @Nullable Peer leader;
   private boolean isClosed;
@@ -63,7 +79,8 @@ final class CoordinatorLink {
   CoordinatorLink(
       NodeEnvironment environment,
       Transport transport,
-      List<NodeAddress> coordinators,
+      CoordinatorDirectory directory,
+      CheckpointStore store,
       LeaseConfig leaseConfig,
       Hello hello,
       LeaseRenewer renewer,
@@ -76,17 +93,26 @@ final class CoordinatorLink {
     this.hello = hello;
     this.renewer = renewer;
     this.receiver = receiver;
-    this.peers = coordinators.stream().map(Peer::new).toList();
+    this.directory = directory;
+    this.lookup =
+        new CoordinatorLookup(
+            environment,
+            transport.getScheduler(),
+            store,
+            stored -> {
+              directory.applyStoredConfiguration(stored);
+              updatePeers();
+            });
   }
 
   void openConnections() {
     lastCheckNanos = clock.getElapsedNanos();
-    peers.forEach(Peer::openConnection);
+    updatePeers();
   }
 
   void close() {
     isClosed = true;
-    peers.forEach(Peer::closeConnection);
+    updatePeers();
   }
 
   /** Returns the cluster ID, which is empty until a leader has announced itself. */
@@ -99,7 +125,8 @@ final class CoordinatorLink {
    * One that is only silent can be paused, and does not count.
    */
   boolean isMajorityDown() {
-    return 2 * peers.stream().filter(peer -> !peer.isDown).count() <= peers.size();
+    int voterCount = directory.listVoters().size();
+    return 2 * (voterCount - countVoters(peer -> peer.isDown)) <= voterCount;
   }
 
   /** Replaces silent connections. {@code interval} is the planned time since the previous call. */
@@ -108,9 +135,12 @@ final class CoordinatorLink {
     // While this thread is stalled, it reads no reply.
     long waitNanos = Math.min(nowNanos - lastCheckNanos, 2 * interval.toNanos());
     lastCheckNanos = nowNanos;
-    peers.forEach(peer -> peer.addSilence(waitNanos));
+    List.copyOf(peers.values()).forEach(peer -> peer.addSilence(waitNanos));
     leaderSilenceNanos += waitNanos;
     reportLeaderSilence(leaderSilenceNanos);
+    if (!isClosed) {
+      lookup.startIfDue(leaderSilenceNanos);
+    }
   }
 
   /** Tells every coordinator at once that the leases of earlier attempts are released. */
@@ -144,12 +174,65 @@ final class CoordinatorLink {
     }
   }
 
+  private long countVoters(Predicate<Peer> condition) {
+    List<NodeAddress> voters = directory.listVoters();
+    return peers.values().stream()
+        .filter(peer -> voters.contains(peer.address) && condition.test(peer))
+        .count();
+  }
+
+  private void updatePeers() {
+    Set<NodeAddress> addresses = isClosed ? Set.of() : selectAddresses();
+    for (Peer peer : List.copyOf(peers.values())) {
+      if (!addresses.contains(peer.address)) {
+        peers.remove(peer.address);
+        peer.closeConnection();
+      }
+    }
+    for (NodeAddress address : addresses) {
+      if (!peers.containsKey(address)) {
+        var peer = new Peer(address);
+        peers.put(address, peer);
+        peer.openConnection();
+      }
+    }
+  }
+
+  /**
+   * Returns one address of each connected member, because a second connection would replace the
+   * first. Any other member is sought at its advertised address and at the seeds, one of which can
+   * be the only route to it.
+   */
+  private Set<NodeAddress> selectAddresses() {
+    Set<NodeAddress> addresses = new LinkedHashSet<>();
+    Set<String> connectedNames = new HashSet<>();
+    for (CoordinatorMember member : directory.getMembers()) {
+      List<NodeAddress> connected =
+          peers.values().stream()
+              .filter(peer -> peer.announcedName.equals(member.getName()))
+              .map(peer -> peer.address)
+              .toList();
+      if (connected.isEmpty()) {
+        addresses.add(NodeAddress.parse(member.getAddress()));
+      } else {
+        addresses.addAll(connected);
+        connectedNames.add(member.getName());
+      }
+    }
+    if (connectedNames.isEmpty() || connectedNames.size() < directory.getMembers().size()) {
+      directory.listSeeds().stream()
+          .filter(seed -> !connectedNames.contains(namesByAddress.getOrDefault(seed, "")))
+          .forEach(addresses::add);
+    }
+    return addresses;
+  }
+
   private void reportLeaderSilence(long silenceNanos) {
     if (!hasReportedLeaderSilence && silenceNanos > leaseConfig.getContactTimeout().toNanos()) {
       hasReportedLeaderSilence = true;
       LOG.warn(
-          "No leader among cluster.coordinators {} has answered for {} ms",
-          peers.stream().map(peer -> peer.address).toList(),
+          "No leader among the coordinators {} has answered for {} ms. Check cluster.coordinators.",
+          peers.keySet(),
           silenceNanos / 1_000_000);
     }
   }
@@ -179,12 +262,15 @@ final class CoordinatorLink {
         hello =
             hello.toBuilder().setClusterId(message.getLeaderAnnouncement().getClusterId()).build();
         environment.bindCluster(getClusterId());
+        directory.bindCluster(getClusterId());
+        updatePeers();
       }
     }
     highestTerm = message.getTerm();
     leader = sender;
     leaderSilenceNanos = 0;
     hasReportedLeaderSilence = false;
+    lookup.recordLeaderContact();
     receiver.accept(message);
   }
 
@@ -196,6 +282,10 @@ final class CoordinatorLink {
     private final NodeAddress address;
     private @Nullable Connection connection;
     private @Nullable HeartbeatRoute route;
+
+    /** Empty until a member has announced itself on the present connection. */
+    private String announcedName = "";
+
     private long connectTimeNanos;
     private long idleNanos;
     private boolean isForeign;
@@ -209,7 +299,7 @@ final class CoordinatorLink {
     }
 
     void openConnection() {
-      if (isClosed) {
+      if (!equals(peers.get(address))) {
         return;
       }
       connectTimeNanos = clock.getElapsedNanos();
@@ -258,6 +348,7 @@ final class CoordinatorLink {
      */
     private void forgetConnection() {
       connection = null;
+      announcedName = "";
       if (route != null) {
         renewer.removeRoute(route);
         route = null;
@@ -283,15 +374,23 @@ final class CoordinatorLink {
                 .findRemoteAddress()
                 .ifPresent(
                     remote -> renewer.startSession(current, remote, message.getDatagramSession()));
+        case COORDINATOR_ANNOUNCEMENT -> applyAnnouncement(message.getCoordinatorAnnouncement());
         default -> handleCommand(this, message);
       }
+    }
+
+    private void applyAnnouncement(CoordinatorAnnouncement announcement) {
+      announcedName = announcement.getMemberName();
+      namesByAddress.put(address, announcedName);
+      directory.applyAnnouncement(announcement);
+      updatePeers();
     }
 
     /** One address that another cluster has taken over must not stop the worker. */
     @Override
     public void onForeignPeer(ForeignPeerException mismatch) {
       isForeign = true;
-      if (2 * peers.stream().filter(peer -> peer.isForeign).count() > peers.size()) {
+      if (2 * countVoters(peer -> peer.isForeign) > directory.listVoters().size()) {
         String message =
             "The worker belongs to another cluster than coordinator %s, and must be restarted. %s"
                 .formatted(address, mismatch.getMessage());
@@ -306,6 +405,7 @@ final class CoordinatorLink {
     public void onClosed(String cause) {
       isDown |= connection != null; // After closeConnection, it is null.
       forgetConnection();
+      updatePeers();
       if (clock.getElapsedNanos() - connectTimeNanos > leaseConfig.getContactTimeout().toNanos()) {
         failureCount = 0;
       }

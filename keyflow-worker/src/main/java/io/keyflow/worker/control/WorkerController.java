@@ -117,11 +117,13 @@ public final class WorkerController {
             .setJobFingerprint(settings.jobFingerprint())
             .build();
     renewer = new LeaseRenewer(environment, settings, lease, serving, this::reportAcquiredLease);
+    var directory = new CoordinatorDirectory(settings.coordinators());
     link =
         new CoordinatorLink(
             environment,
             transport,
-            settings.coordinators(),
+            directory,
+            store,
             settings.lease(),
             hello,
             renewer,
@@ -156,7 +158,11 @@ public final class WorkerController {
             serving,
             settings.lease().trustLocalClock()
                 ? null
-                : serving.createWitnessedLease(settings.coordinators(), this::requestGrants));
+                : serving.createWitnessedLease(
+                    () -> directory.getSnapshot().voters(),
+                    () -> directory.getSnapshot().configurationId(),
+                    this::requestGrants),
+            () -> directory.getSnapshot().addresses());
     var context =
         new ControlContext(
             environment, scheduler, settings, link, reports, serving, lifecycle, dataflow);
@@ -281,7 +287,11 @@ public final class WorkerController {
         isBackupPlanReported = false;
         dataflow.getBackups().applyPlan(backupPlan);
       }
-      case LEASE_GRANT, DATAGRAM_SESSION, HEARTBEAT_RECEIPT, BODY_NOT_SET -> {}
+      case LEASE_GRANT,
+          DATAGRAM_SESSION,
+          COORDINATOR_ANNOUNCEMENT,
+          HEARTBEAT_RECEIPT,
+          BODY_NOT_SET -> {}
     }
   }
 

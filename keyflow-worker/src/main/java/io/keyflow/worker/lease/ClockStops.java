@@ -60,6 +60,13 @@ public final class ClockStops {
   private final Map<String, List<Stop>> stopsByCoordinator = new ConcurrentHashMap<>();
   private volatile long lastAffectedNanos = Long.MIN_VALUE;
 
+  /** Expects no further reading from any other coordinator. The stops that it has shown remain. */
+  void retainCoordinators(List<String> names) {
+    readingsByCoordinator.keySet().retainAll(names);
+    restartsByCoordinator.keySet().retainAll(names);
+    confirmedStopsByCoordinator.keySet().retainAll(names);
+  }
+
   void addReading(String coordinator, Reading reading) {
     Reading previous = readingsByCoordinator.getOrDefault(coordinator, reading);
     if (reading.sequence() < previous.sequence()) {
@@ -81,7 +88,7 @@ public final class ClockStops {
 
   /**
    * A wall clock can jump during a restart, so it counts only while no uptime covers that period. A
-   * lease needs two of three coordinators, so one restart can wait for the next reply of another.
+   * lease needs two of several voters, so one restart can wait for the next reply of another.
    */
   private void addRestart(String coordinator, Restart restart) {
     restartsByCoordinator.merge(

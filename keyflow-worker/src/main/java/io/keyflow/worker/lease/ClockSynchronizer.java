@@ -26,6 +26,10 @@ final class ClockSynchronizer {
     this.clock = clock;
   }
 
+  void retainCoordinators(List<String> names) {
+    offsetMillisByCoordinator.keySet().retainAll(names);
+  }
+
   void addReading(String coordinator, ClockStops.Reading reading) {
     if (reading.replyNanos() - reading.requestNanos() > MAX_ROUND_TRIP_NANOS
         && offsetMillisByCoordinator.containsKey(coordinator)) {

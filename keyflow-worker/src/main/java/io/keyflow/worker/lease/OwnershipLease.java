@@ -1,5 +1,6 @@
 package io.keyflow.worker.lease;
 
+import io.keyflow.protocol.CoordinatorConfigurations;
 import io.keyflow.protocol.control.LeaseGrant;
 import io.keyflow.query.backend.LeaseTerm;
 import io.keyflow.runtime.Clock;
@@ -11,6 +12,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BinaryOperator;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -18,11 +20,12 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Thread ownership: the liveness thread requests and applies grants, and the control thread
  * releases. They share no lock (S1). Any thread may call {@link #isHeld}, {@link
- * #sumClockStopsSince} and {@link #getTerm}.
+ * #sumClockStopsSince}, {@link #getConfigurationId} and {@link #getTerm}.
  *
  * <p>Invariants: a grant runs from the time at which its request was sent, and the lease lasts
- * while the grants of a majority of coordinators do (L1). The attempt never decreases, and a grant
- * counts only for a request of the current attempt, so a release is final (L2).
+ * while the grants of a majority of the voters do (L1). The voters are those of the newest
+ * configuration that a grant for this attempt has named (L8). The attempt never decreases, and a
+ * grant counts only for a request of the current attempt, so a release is final (L2).
  */
 public final class OwnershipLease {
   /** A grant for an older request is ignored. */
@@ -50,6 +53,7 @@ public final class OwnershipLease {
   private final GapHistory gaps = new GapHistory(GAP_WINDOW);
   private final ClockStops clockStops = new ClockStops();
   private @Nullable ClockSynchronizer synchronizer;
+  private List<String> voterNames = List.of();
   private long renewalRequestNanos;
   private long lastSequence;
   private long firstSequenceOfAttempt = 1;
@@ -58,6 +62,7 @@ public final class OwnershipLease {
   private volatile Validity validity = new Validity(0, LeaseTerm.NONE);
 
   private volatile long currentAttempt;
+  private volatile long configurationId;
 
   public OwnershipLease(Clock clock) {
     this.clock = clock;
@@ -100,7 +105,10 @@ public final class OwnershipLease {
   /** Compares the coordinator's clock in {@code reply} with the local one, and extends no lease. */
   public void applyClockReading(LeaseGrant reply) {
     long sequence = reply.getHeartbeatSequence();
-    if (isTracked(sequence)) {
+    String name = reply.getCoordinatorName();
+    // A coordinator with an empty disk has no name yet.
+    if (isTracked(sequence)
+        && (voterNames.isEmpty() ? !name.isEmpty() : voterNames.contains(name))) {
       var reading =
           new ClockStops.Reading(
               sequence,
@@ -109,9 +117,9 @@ public final class OwnershipLease {
               reply.getUptimeNanos(),
               reply.getWallMillis(),
               clock.getElapsedNanos());
-      clockStops.addReading(reply.getCoordinatorName(), reading);
+      clockStops.addReading(name, reading);
       if (synchronizer != null) {
-        synchronizer.addReading(reply.getCoordinatorName(), reading);
+        synchronizer.addReading(name, reading);
       }
     }
   }
@@ -120,19 +128,30 @@ public final class OwnershipLease {
     if (!isTracked(grant.getHeartbeatSequence())) {
       return;
     }
+    if (grantsByCoordinator.isEmpty() || grant.getConfigurationId() > configurationId) {
+      applyConfiguration(grant);
+    }
     applyClockReading(grant);
     long requestNanos = getRequestNanos(grant.getHeartbeatSequence());
     grantsByCoordinator.merge(
         grant.getCoordinatorName(),
         new Grant(requestNanos, requestNanos + grant.getDurationNanos()),
         BinaryOperator.minBy(LATEST_FIRST));
-    int majorityCount = grant.getCoordinatorCount() / 2 + 1;
     latestRequestNanosByCoordinator.merge(grant.getCoordinatorName(), requestNanos, Math::max);
-    if (grantsByCoordinator.size() >= majorityCount) {
+
+    // The grants of a future voter are kept, so that they count as soon as it is one.
+    int majorityCount = CoordinatorConfigurations.getMajorityCount(voterNames.size());
+    List<Grant> majority =
+        streamVoterValues(grantsByCoordinator).sorted(LATEST_FIRST).limit(majorityCount).toList();
+    if (majority.size() == majorityCount) {
       recordRenewalGap(majorityCount);
-      renewLease(
-          grantsByCoordinator.values().stream().sorted(LATEST_FIRST).limit(majorityCount).toList());
+      renewLease(majority);
     }
+  }
+
+  /** Returns the ID of the configuration whose voters count. No lease has a newer one. */
+  public long getConfigurationId() {
+    return configurationId;
   }
 
   /**
@@ -170,6 +189,19 @@ public final class OwnershipLease {
         && attempt == currentAttempt;
   }
 
+  private void applyConfiguration(LeaseGrant grant) {
+    configurationId = grant.getConfigurationId();
+    voterNames = List.copyOf(grant.getVoterNamesList());
+    clockStops.retainCoordinators(voterNames);
+    if (synchronizer != null) {
+      synchronizer.retainCoordinators(voterNames);
+    }
+  }
+
+  private <T> Stream<T> streamVoterValues(Map<String, T> valuesByCoordinator) {
+    return voterNames.stream().flatMap(name -> Stream.ofNullable(valuesByCoordinator.get(name)));
+  }
+
   private boolean isTracked(long sequence) {
     return sequence >= Math.max(firstSequenceOfAttempt, lastSequence - TRACKED_REQUEST_COUNT + 1)
         && sequence <= lastSequence;
@@ -182,7 +214,7 @@ public final class OwnershipLease {
   /** A renewal counts even if a longer grant outlasts it, or shortening a lease would be a gap. */
   private void recordRenewalGap(int majorityCount) {
     long requestNanos =
-        latestRequestNanosByCoordinator.values().stream()
+        streamVoterValues(latestRequestNanosByCoordinator)
             .sorted(Comparator.reverseOrder())
             .toList()
             .get(majorityCount - 1);

@@ -1,6 +1,5 @@
 package io.keyflow.worker.serving;
 
-import io.keyflow.protocol.NodeAddress;
 import io.keyflow.protocol.control.LeaseGrant;
 import io.keyflow.query.backend.AttemptLocations;
 import io.keyflow.query.backend.WitnessedLease;
@@ -13,6 +12,8 @@ import java.time.Duration;
 import java.util.BitSet;
 import java.util.List;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -167,11 +168,12 @@ public final class ServingState {
 
   /** Returns the lease as the query server confirms it with a witness (L11). */
   public WitnessedLease createWitnessedLease(
-      List<NodeAddress> coordinators, Runnable grantRequester) {
+      Supplier<List<Endpoint>> voters, LongSupplier configurationId, Runnable grantRequester) {
     return new WitnessedLease(
         clock,
         lease::getTerm,
-        coordinators.stream().map(NodeAddress::getRespEndpoint).toList(),
+        voters,
+        () -> configurationId.getAsLong() >= lease.getConfigurationId(),
         grantRequester);
   }
 

@@ -38,7 +38,7 @@ public final class WarmUpServing {
         LeaseGrant.newBuilder()
             .setHeartbeatSequence(lease.startRequest())
             .setDurationNanos(duration.toNanos())
-            .setCoordinatorCount(1)
+            .addVoterNames("")
             .build());
     var keyGroups = new BitSet();
     keyGroups.set(REFUSED_KEY_GROUP_COUNT, KeyGroups.COUNT);
@@ -46,7 +46,7 @@ public final class WarmUpServing {
     serving.setLocationTable(ATTEMPT, table);
     serving.recordLeaderContact();
     serving.startServing(ATTEMPT, keyGroups);
-    backend = new WorkerQueryBackend(graph, dataflow, serving, null);
+    backend = new WorkerQueryBackend(graph, dataflow, serving, null, () -> null);
   }
 
   public QueryBackend getBackend() {

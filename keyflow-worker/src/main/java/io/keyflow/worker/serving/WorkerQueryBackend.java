@@ -6,10 +6,12 @@ import io.keyflow.query.backend.AttemptLocations;
 import io.keyflow.query.backend.BackendReader;
 import io.keyflow.query.backend.QueryBackend;
 import io.keyflow.query.backend.WitnessedLease;
+import io.keyflow.routing.CoordinatorAddresses;
 import io.keyflow.routing.Endpoint;
 import io.keyflow.routing.LocationTable;
 import io.keyflow.worker.dataflow.Dataflow;
 import java.util.List;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Presents a worker's {@link ServingState} and keyed state to its query server. Thread-safe. */
@@ -18,6 +20,7 @@ public final class WorkerQueryBackend implements QueryBackend {
   private final Dataflow dataflow;
   private final ServingState serving;
   private final @Nullable WitnessedLease witnessedLease;
+  private final Supplier<@Nullable CoordinatorAddresses> coordinators;
   private volatile List<WaitCondition> viewConditions = List.of();
   private volatile boolean hasBeenRestartSafe;
 
@@ -25,7 +28,9 @@ public final class WorkerQueryBackend implements QueryBackend {
       JobGraph graph,
       Dataflow dataflow,
       ServingState serving,
-      @Nullable WitnessedLease witnessedLease) {
+      @Nullable WitnessedLease witnessedLease,
+      Supplier<@Nullable CoordinatorAddresses> coordinators) {
+    this.coordinators = coordinators;
     this.graph = graph;
     this.dataflow = dataflow;
     this.serving = serving;
@@ -65,6 +70,11 @@ public final class WorkerQueryBackend implements QueryBackend {
   @Override
   public List<Endpoint> getJoiningWorkers() {
     return serving.getJoiningWorkers();
+  }
+
+  @Override
+  public @Nullable CoordinatorAddresses getCoordinators() {
+    return coordinators.get();
   }
 
   /** Records that the job has had its backups since this worker became an owner. */

@@ -119,7 +119,11 @@ class QueryFencingTest {
     worker.sendFromLeader(worker.createPlan(1, 0, 0));
     worker.finishCatchUp(1);
 
-    worker.sendGrant(0, createGrant(0, worker.getLastLeaseRequest()).setCoordinatorCount(1));
+    worker.sendGrant(
+        0,
+        createGrant(0, worker.getLastLeaseRequest())
+            .clearVoterNames()
+            .addVoterNames("coordinator-0"));
 
     assertThat(worker.answersQuery(0)).isTrue();
   }
@@ -141,7 +145,11 @@ class QueryFencingTest {
   void ignoresGrantsThatNameAnotherIncarnationOrAttempt() {
     worker.sendFromLeader(worker.createPlan(2, 0, 0));
     worker.finishCatchUp(2);
-    LeaseGrant grant = createGrant(0, worker.getLastLeaseRequest()).setCoordinatorCount(1).build();
+    LeaseGrant grant =
+        createGrant(0, worker.getLastLeaseRequest())
+            .clearVoterNames()
+            .addVoterNames("coordinator-0")
+            .build();
 
     worker.sendGrant(0, grant.toBuilder().setIncarnation(WorkerFixture.PEER_INCARNATION));
     worker.sendGrant(0, grant.toBuilder().setAttempt(1));

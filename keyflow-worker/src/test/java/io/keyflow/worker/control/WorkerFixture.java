@@ -57,7 +57,7 @@ final class WorkerFixture {
           .toList();
 
   final EventQueue events = new EventQueue();
-  private final SimulatedNetwork network = new SimulatedNetwork(events);
+  final SimulatedNetwork network = new SimulatedNetwork(events);
   final Map<String, Map<String, ?>> latestEventsByType = new HashMap<>();
   final SimulatedProcess environment =
       new SimulatedProcess(events, network, "worker", latestEventsByType::put);
@@ -216,7 +216,7 @@ final class WorkerFixture {
         .setAttempt(request.getAttempt())
         .setDurationNanos(LEASE.timeout().toNanos())
         .setCoordinatorName("coordinator-" + coordinatorIndex)
-        .setCoordinatorCount(COORDINATORS.size());
+        .addAllVoterNames(COORDINATORS.stream().map(NodeAddress::host).toList());
   }
 
   void sendGrant(int connectionIndex, LeaseGrant.Builder grant) {

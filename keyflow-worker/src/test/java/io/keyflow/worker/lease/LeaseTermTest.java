@@ -9,6 +9,7 @@ import io.keyflow.testsupport.runtime.EventQueue;
 import io.keyflow.testsupport.runtime.SimulatedNetwork;
 import io.keyflow.testsupport.runtime.SimulatedProcess;
 import java.time.Duration;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class LeaseTermTest {
@@ -29,11 +30,61 @@ class LeaseTermTest {
         .isEqualTo(new LeaseTerm(startNanos, startNanos + Duration.ofMillis(400).toNanos()));
   }
 
+  /** L8; likewise the next three. */
+  @Test
+  void ignoresTheGrantOfACoordinatorThatIsNoVoter() {
+    grantLease("d", 0, "a", "b", "c");
+    grantLease("a", 0, "a", "b", "c");
+
+    assertThat(lease.isHeld(0)).isFalse();
+  }
+
+  @Test
+  void countsOnlyTheVotersOfTheNewestConfiguration() {
+    grantLease("a", 0, "a", "b", "c");
+    grantLease("c", 2, "b", "c", "d");
+    grantLease("a", 0, "a", "b", "c");
+    assertThat(lease.isHeld(0)).isFalse();
+
+    grantLease("d", 1, "a", "b", "c", "d");
+    assertThat(lease.isHeld(0)).isTrue();
+  }
+
+  @Test
+  void countsTheEarlierGrantOfAPromotedCoordinator() {
+    grantLease("b", 0, "a");
+    grantLease("a", 1, "a", "b");
+
+    assertThat(lease.isHeld(0)).isTrue();
+  }
+
+  @Test
+  void keepsALeaseOfThePreviousConfigurationUntilItExpires() {
+    grantLease("a", 0, "a");
+    events.runFor(Duration.ofMillis(300));
+    grantLease("a", 1, "a", "b");
+    assertThat(lease.isHeld(0)).isTrue();
+
+    events.runFor(Duration.ofMillis(50));
+    assertThat(lease.isHeld(0)).isFalse();
+  }
+
+  private void grantLease(String coordinator, long configurationId, String... voters) {
+    lease.applyGrant(
+        LeaseGrant.newBuilder()
+            .setCoordinatorName(coordinator)
+            .setConfigurationId(configurationId)
+            .addAllVoterNames(List.of(voters))
+            .setHeartbeatSequence(lease.startRequest())
+            .setDurationNanos(Duration.ofMillis(350).toNanos())
+            .build());
+  }
+
   private void grantLease(String coordinator, Duration duration) {
     lease.applyGrant(
         LeaseGrant.newBuilder()
             .setCoordinatorName(coordinator)
-            .setCoordinatorCount(3)
+            .addAllVoterNames(List.of("coordinator-0", "coordinator-1", "coordinator-2"))
             .setHeartbeatSequence(lease.startRequest())
             .setDurationNanos(duration.toNanos())
             .build());

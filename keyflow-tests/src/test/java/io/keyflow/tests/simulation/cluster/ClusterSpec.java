@@ -28,6 +28,10 @@ public record ClusterSpec(
   /** With {@code hasZones}, the machines take this many zones in turn. */
   public static final int ZONE_COUNT = 3;
 
+  /** The value of {@code cluster.coordinators} for five coordinators instead of three. */
+  public static final String FIVE_COORDINATORS =
+      "coordinator-0:7000,coordinator-1:7000,coordinator-2:7000,coordinator-3:7000,coordinator-4:7000";
+
   private static final int MIN_KEY_GROUP_COUNT = 16;
   private static final int KEY_GROUPS_PER_WORKER = 4;
 

@@ -1,6 +1,7 @@
 package io.keyflow.tests.simulation.cluster;
 
 import io.keyflow.coordinator.metadata.MetadataQueries;
+import io.keyflow.protocol.NodeAddress;
 import io.keyflow.protocol.metadata.ClusterMetadata;
 import io.keyflow.runtime.events.EventLog;
 import io.keyflow.tests.simulation.check.AnswerChecker;
@@ -26,7 +27,7 @@ import java.util.TreeMap;
 import java.util.function.BiConsumer;
 import java.util.stream.IntStream;
 
-/** Three coordinators, workers, a producer and a client, with every safety check attached. */
+/** Coordinators, workers, a producer and a client, with every safety check attached. */
 public final class SimulatedCluster implements AutoCloseable {
   /** The host of the client, which partitions between nodes do not affect. */
   public static final String CLIENT_HOST = "client";
@@ -70,7 +71,7 @@ public final class SimulatedCluster implements AutoCloseable {
     this.spec = spec;
     sections = spec.bindSections(Map.of());
     network = new SimulatedNetwork(events);
-    consensus = new SimulatedConsensus(events, network);
+    consensus = new SimulatedConsensus(events, network, sections.cluster().coordinators());
     store = new SimulatedStore(events);
     source = new SimulatedSource(events);
     sink = new SimulatedSink(events);
@@ -182,8 +183,23 @@ public final class SimulatedCluster implements AutoCloseable {
     return List.copyOf(workers.values());
   }
 
+  /**
+   * Returns the latest process of each member of the committed configuration, oldest member first.
+   */
   public List<SimulatedCoordinator> getCoordinators() {
-    return List.copyOf(coordinators.values());
+    return consensus.getCommittedConfiguration().getMembersList().stream()
+        .map(member -> getCoordinator(NodeAddress.parse(member.getAddress()).host()))
+        .toList();
+  }
+
+  public SimulatedCoordinator getCoordinator(String host) {
+    return coordinators.get(host);
+  }
+
+  /** Returns the coordinators that have been removed, or have not been added. */
+  public List<SimulatedCoordinator> getNonMembers() {
+    List<SimulatedCoordinator> members = getCoordinators();
+    return coordinators.values().stream().filter(other -> !members.contains(other)).toList();
   }
 
   /** Returns the members of the current attempt, dead ones included. */
@@ -202,7 +218,7 @@ public final class SimulatedCluster implements AutoCloseable {
   }
 
   public List<SimulatedCoordinator> getFollowers() {
-    return coordinators.values().stream().filter(other -> !other.equals(getLeader())).toList();
+    return getCoordinators().stream().filter(other -> !other.equals(getLeader())).toList();
   }
 
   /** Returns how many assignments the job has had: one per attempt and per switched handoff. */
@@ -302,6 +318,21 @@ public final class SimulatedCluster implements AutoCloseable {
       coordinators.put(host, coordinator);
       queryServers.put(host, coordinator.getQueryServer());
     }
+  }
+
+  /** Starts a coordinator with an empty disk on a new host, which it returns. */
+  public String startNewCoordinator() {
+    String host = "coordinator-" + coordinators.size();
+    restartWithEmptyDisk(host);
+    return host;
+  }
+
+  public void restartWithEmptyDisk(String host) {
+    if (coordinators.containsKey(host)) {
+      getCoordinator(host).getProcess().killProcess();
+    }
+    consensus.eraseDisk(host);
+    startCoordinator(host);
   }
 
   @Override

@@ -10,6 +10,8 @@ import io.keyflow.coordinator.metadata.MetadataStateMachine;
 import io.keyflow.protocol.CoordinatorConfigurations;
 import io.keyflow.protocol.NodeAddress;
 import io.keyflow.protocol.coordinators.CoordinatorConfiguration;
+import io.keyflow.protocol.coordinators.CoordinatorMember;
+import io.keyflow.protocol.coordinators.CoordinatorReport;
 import io.keyflow.protocol.metadata.MetadataCommand;
 import io.keyflow.runtime.Scheduler;
 import io.keyflow.testsupport.runtime.EventQueue;
@@ -21,27 +23,45 @@ import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.EnumMap;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
+import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
  * A model of what Raft guarantees: one order of committed entries, and commits only by the leader
  * of the latest term while it reaches a majority. A deposed leader learns that late, and a failed
- * append may still commit. A starting member takes no part until it has reached all others (C6).
- * Ratis and the start-up gate have their own tests with real disks and sockets.
+ * append may still commit. A starting member takes no part until it has reached its witnesses (C6).
+ * The voters change by joint consensus, and nobody replicates to a removed member. Ratis and the
+ * start-up gate have their own tests with real disks and sockets.
  */
 public final class SimulatedConsensus {
   private static final Duration REPLICATION_INTERVAL = Duration.ofMillis(50);
   private static final Duration APPEND_TIMEOUT = Duration.ofMillis(500);
   private static final Duration VIEW_TIMEOUT = Duration.ofSeconds(2);
 
+  private static final Duration STAGING_TIMEOUT = Duration.ofSeconds(2);
+
   private record Entry(long term, ByteString command) {}
 
+  /**
+   * A host's disk. At a start it holds any number of the entries that it has received, or is empty
+   * if that number is below {@code minEntryCount}.
+   */
+  private static final class Disk {
+    int minEntryCount;
+    int maxEntryCount;
+  }
+
+  private final CoordinatorConfiguration initialConfiguration;
+  private final Map<String, Disk> disksByHost = new HashMap<>();
   private final EventQueue events;
   private final SimulatedNetwork network;
   private final MetadataStateMachine committedState = new MetadataStateMachine();
@@ -53,10 +73,14 @@ public final class SimulatedConsensus {
   private final Map<MetadataCommand.BodyCase, Long> delayEndNanos =
       new EnumMap<>(MetadataCommand.BodyCase.class);
   private @Nullable Member leader;
+  private SimulatedVoters voters;
   private long term;
   private long electionNanos;
 
-  SimulatedConsensus(EventQueue events, SimulatedNetwork network) {
+  SimulatedConsensus(EventQueue events, SimulatedNetwork network, List<NodeAddress> addresses) {
+    this.initialConfiguration = CoordinatorConfigurations.createInitial(addresses);
+    this.voters =
+        SimulatedVoters.of(CoordinatorConfigurations.listMemberNames(initialConfiguration));
     this.events = events;
     this.network = network;
     this.unknownOutcomes = new FaultPeriod(events);
@@ -81,6 +105,11 @@ public final class SimulatedConsensus {
     delayEndNanos.put(type, events.getNowNanos() + duration.toNanos());
   }
 
+  /** Lets the follower on {@code host} acknowledge entries, but apply none for {@code duration}. */
+  public void delayApplying(String host, Duration duration) {
+    members.get(host).applyDelay.activateFor(duration);
+  }
+
   /** Elects a leader, possibly the same member, without telling the previous one. */
   public void electLeader() {
     List<Member> candidates = members.values().stream().filter(Member::hasQuorum).toList();
@@ -97,6 +126,7 @@ public final class SimulatedConsensus {
     long newTerm = ++term;
 
     leader = elected;
+    elected.stagedName = "";
     elected.leaderTerm = newTerm;
     elected.applyEntries(() -> elected.listener.onLeadershipAcquired(newTerm));
     restartElectionTimeout();
@@ -104,6 +134,28 @@ public final class SimulatedConsensus {
 
   public MetadataStateMachine getCommittedState() {
     return committedState;
+  }
+
+  /** Returns the committed configuration or, before the log has one, the initial one. */
+  CoordinatorConfiguration getCommittedConfiguration() {
+    return selectRecorded(committedState.getConfiguration());
+  }
+
+  void eraseDisk(String host) {
+    var disk = new Disk();
+    disk.minEntryCount = committedEntries.size() + 1;
+    disksByHost.put(host, disk);
+  }
+
+  private CoordinatorConfiguration selectRecorded(CoordinatorConfiguration configuration) {
+    return configuration.getVersion() == 0 ? initialConfiguration : configuration;
+  }
+
+  /** Returns the process at the address of {@code name}, unless its disk is another member's. */
+  private Optional<Member> findProcess(CoordinatorConfiguration configuration, String name) {
+    return CoordinatorConfigurations.findMember(configuration, name)
+        .map(member -> members.get(NodeAddress.parse(member.getAddress()).host()))
+        .filter(member -> member.name.isEmpty() || member.name.equals(name));
   }
 
   Optional<SimulatedProcess> findLeader() {
@@ -114,6 +166,7 @@ public final class SimulatedConsensus {
     members.values().forEach(Member::pollPeers);
     if (leader != null && leader.leaderTerm == term && leader.hasQuorum()) {
       restartElectionTimeout();
+      voters = voters.finishChange();
       leader.replicateEntries();
     } else if (events.getNowNanos() >= electionNanos) {
       electLeader();
@@ -150,6 +203,11 @@ public final class SimulatedConsensus {
     private final SimulatedProcess process;
     private final ReplicatedStateMachine stateMachine;
     private final Scheduler thread;
+    private final FaultPeriod applyDelay = new FaultPeriod(events);
+    private final Disk disk;
+    private String name = "";
+    private String stagedName = "";
+    private long voterRequestCount;
     private LeadershipListener listener;
     private Runnable onCaughtUp;
     private Supplier<CompletableFuture<byte[]>> viewSupplier;
@@ -162,15 +220,21 @@ public final class SimulatedConsensus {
       this.process = process;
       this.stateMachine = stateMachine;
       this.thread = process.createScheduler("raft");
+      this.disk = disksByHost.computeIfAbsent(process.getHost(), _ -> new Disk());
     }
 
     void joinGroup(LeadershipListener leadershipListener, Runnable caughtUpListener) {
       listener = leadershipListener;
       onCaughtUp = caughtUpListener;
       members.put(process.getHost(), this);
-      committedEntries
-          .subList(0, events.getRandom().nextInt(committedEntries.size() + 1))
-          .forEach(entry -> stateMachine.applyCommand(entry.term(), entry.command().toByteArray()));
+      int entryCount = events.getRandom().nextInt(disk.maxEntryCount + 1);
+      if (entryCount >= disk.minEntryCount) {
+        committedEntries
+            .subList(0, entryCount)
+            .forEach(
+                entry -> stateMachine.applyCommand(entry.term(), entry.command().toByteArray()));
+        name = findOwnName(getConfiguration());
+      }
     }
 
     @Override
@@ -195,18 +259,19 @@ public final class SimulatedConsensus {
 
     @Override
     public String getMemberName() {
-      return process.getHost();
+      return name;
     }
 
     @Override
     public CoordinatorConfiguration getConfiguration() {
-      return CoordinatorConfigurations.createInitial(
-          members.keySet().stream().map(host -> new NodeAddress(host, 7000)).toList());
+      return selectRecorded(stateMachine.getConfiguration());
     }
 
     @Override
     public List<String> getPeerNames() {
-      return members.keySet().stream().filter(host -> !host.equals(process.getHost())).toList();
+      return CoordinatorConfigurations.listMemberNames(getConfiguration()).stream()
+          .filter(other -> !other.equals(name))
+          .toList();
     }
 
     @Override
@@ -216,27 +281,21 @@ public final class SimulatedConsensus {
 
     @Override
     public CompletableFuture<byte[]> fetchView(String peerName) {
-      CompletableFuture<byte[]> result = new CompletableFuture<>();
-      Scheduler.Cancellable timeout =
-          thread.schedule(
-              VIEW_TIMEOUT, () -> result.completeExceptionally(new IOException("No reply")));
-      events.schedule(
-          events.drawMillis(1, 4),
-          () -> {
-            Member peer = members.get(peerName);
-            if (canReach(peer)) {
-              var _ =
-                  peer.viewSupplier
-                      .get()
-                      .thenAcceptAsync(
-                          view -> {
-                            timeout.cancel();
-                            result.complete(view);
-                          },
-                          thread);
-            }
-          });
-      return result;
+      return callPeer(
+          () -> findProcess(getConfiguration(), peerName), peer -> peer.viewSupplier.get());
+    }
+
+    @Override
+    public CompletableFuture<CoordinatorReport> fetchReport(NodeAddress address) {
+      return callPeer(
+          () -> Optional.ofNullable(members.get(address.host())),
+          peer ->
+              CompletableFuture.completedFuture(
+                  CoordinatorReport.newBuilder()
+                      .setName(peer.name)
+                      .setAddress(address.toString())
+                      .setClusterId(peer.stateMachine.getClusterId())
+                      .build()));
     }
 
     @Override
@@ -244,14 +303,85 @@ public final class SimulatedConsensus {
       long requestTerm = leaderTerm;
       events.schedule(
           events.drawMillis(10, 150),
+          () ->
+              findProcess(getConfiguration(), peerName)
+                  .filter(peer -> isLeaderOf(requestTerm) && !voters.isJoint())
+                  .filter(peer -> canReplicateTo(peer) && peer.hasQuorum())
+                  .ifPresent(
+                      peer -> {
+                        leaderTerm = 0;
+                        thread.execute(listener::onLeadershipLost);
+                        startTerm(peer);
+                      }));
+    }
+
+    @Override
+    public CompletableFuture<?> setVoters(List<String> names) {
+      var result = new CompletableFuture<Void>();
+      stagedName = names.stream().filter(other -> !voters.contains(other)).findAny().orElse("");
+      long requestTerm = leaderTerm;
+      long requestIndex = ++voterRequestCount;
+      long deadlineNanos = events.getNowNanos() + STAGING_TIMEOUT.toNanos();
+      changeVoters(
+          names,
+          () ->
+              isLeaderOf(requestTerm)
+                  && requestIndex == voterRequestCount
+                  && events.getNowNanos() < deadlineNanos,
+          result);
+      return result;
+    }
+
+    /** Takes one step of the change after a delay. The next heartbeat ends a joint consensus. */
+    private void changeVoters(
+        List<String> names, BooleanSupplier mayContinue, CompletableFuture<Void> result) {
+      thread.schedule(
+          events.drawMillis(5, 60),
           () -> {
-            Member peer = members.get(peerName);
-            if (requestTerm == term && leaderTerm == term && canReplicateTo(peer)) {
-              leaderTerm = 0;
-              thread.execute(listener::onLeadershipLost);
-              startTerm(peer);
+            if (!mayContinue.getAsBoolean()) {
+              result.completeExceptionally(new IOException("The change did not commit"));
+            } else if (voters.equals(SimulatedVoters.of(names)) && hasQuorum()) {
+              result.complete(null);
+            } else {
+              SimulatedVoters joint = voters.startChange(names);
+              boolean isStagingDone =
+                  stagedName.isEmpty() || hasMember(stagedName, peer -> peer.appliedCount > 0);
+              if (!voters.isJoint() && isStagingDone && hasQuorum(joint)) {
+                voters = joint;
+              }
+              changeVoters(names, mayContinue, result);
             }
           });
+    }
+
+    private <T> CompletableFuture<T> callPeer(
+        Supplier<Optional<Member>> target, Function<Member, CompletableFuture<T>> call) {
+      CompletableFuture<T> result = new CompletableFuture<>();
+      Scheduler.Cancellable timeout =
+          thread.schedule(
+              VIEW_TIMEOUT, () -> result.completeExceptionally(new IOException("No reply")));
+      events.schedule(
+          events.drawMillis(1, 4),
+          () ->
+              target
+                  .get()
+                  .filter(this::canReach)
+                  .ifPresent(
+                      peer -> {
+                        var _ =
+                            call.apply(peer)
+                                .thenAcceptAsync(
+                                    reply -> {
+                                      timeout.cancel();
+                                      result.complete(reply);
+                                    },
+                                    thread);
+                      }));
+      return result;
+    }
+
+    private boolean isLeaderOf(long expectedTerm) {
+      return expectedTerm == term && leaderTerm == term;
     }
 
     private void finishAppend(Entry entry, CompletableFuture<Void> result) {
@@ -279,7 +409,9 @@ public final class SimulatedConsensus {
     private void replicateEntries() {
       if (leaderTerm == term) {
         members.values().stream()
-            .filter(this::canReplicateTo)
+            .filter(member -> !member.equals(this) && canReplicateTo(member))
+            .filter(member -> voters.contains(member.name) || member.name.equals(stagedName))
+            .filter(member -> !member.applyDelay.isActive())
             .forEach(member -> member.applyEntries(() -> {}));
       }
     }
@@ -291,6 +423,7 @@ public final class SimulatedConsensus {
               ? List.of()
               : List.copyOf(committedEntries.subList(appliedCount, committedEntries.size()));
       appliedCount = committedEntries.size();
+      disk.maxEntryCount = appliedCount;
       thread.execute(
           () -> {
             if (snapshot != null) {
@@ -313,14 +446,39 @@ public final class SimulatedConsensus {
     }
 
     private boolean hasQuorum() {
-      return members.values().stream().anyMatch(this::canReplicateTo);
+      return voters.contains(name) && hasQuorum(voters);
     }
 
+    private boolean hasQuorum(SimulatedVoters required) {
+      return required.hasQuorum(voter -> hasMember(voter, this::canReplicateTo));
+    }
+
+    private boolean hasMember(String memberName, Predicate<Member> condition) {
+      return findProcess(getCommittedConfiguration(), memberName).filter(condition).isPresent();
+    }
+
+    /** An empty disk learns its name from the witnesses. A removed member never passes. */
     private void pollPeers() {
+      if (hasPolledPeers) {
+        return;
+      }
+      CoordinatorConfiguration committed = getCommittedConfiguration();
+      String ownName = findOwnName(committed);
       hasPolledPeers =
-          hasPolledPeers
-              || members.values().stream()
-                  .allMatch(member -> member.equals(this) || canReach(member));
+          !ownName.isEmpty()
+              && (name.isEmpty() || name.equals(ownName))
+              && new SimulatedVoters(CoordinatorConfigurations.listRaftVoterSets(committed))
+                  .hasWitnesses(ownName, peer -> hasMember(peer, this::canReach));
+      if (hasPolledPeers) {
+        name = ownName;
+      }
+    }
+
+    private String findOwnName(CoordinatorConfiguration configuration) {
+      return CoordinatorConfigurations.findMemberAt(
+              configuration, new NodeAddress(process.getHost(), SimulatedCluster.NODE_PORT))
+          .map(CoordinatorMember::getName)
+          .orElse("");
     }
 
     private boolean canReplicateTo(Member other) {
@@ -330,11 +488,10 @@ public final class SimulatedConsensus {
     private boolean canReach(Member other) {
       String host = process.getHost();
       String otherHost = other.process.getHost();
-      return !host.equals(otherHost)
-          && process.isRunning()
+      return process.isRunning()
           && other.process.isRunning()
-          && network.canDeliver(host, otherHost)
-          && network.canDeliver(otherHost, host);
+          && (equals(other)
+              || (network.canDeliver(host, otherHost) && network.canDeliver(otherHost, host)));
     }
   }
 }

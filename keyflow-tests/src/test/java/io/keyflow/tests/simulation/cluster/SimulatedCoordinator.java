@@ -94,7 +94,10 @@ public final class SimulatedCoordinator {
     coordinator.start();
     RegistryBackend backend =
         new RegistryBackend(
-            graph.getViewNames(), process.getClock(), sections.lease().getContactTimeout());
+            graph.getViewNames(),
+            process.getClock(),
+            sections.lease().getContactTimeout(),
+            log::getConfiguration);
     queryServer =
         new SimulatedQueryServer(
             cluster, process, process.getHost().hashCode(), backend, _ -> Optional.empty());
@@ -129,6 +132,10 @@ public final class SimulatedCoordinator {
   }
 
   public CoordinatorOperations getOperations() {
+    return coordinator;
+  }
+
+  Coordinator getCoordinator() {
     return coordinator;
   }
 

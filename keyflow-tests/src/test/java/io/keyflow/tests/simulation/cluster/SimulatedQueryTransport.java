@@ -7,6 +7,7 @@ import io.keyflow.client.router.Envelope;
 import io.keyflow.client.router.QueryTransport;
 import io.keyflow.query.backend.ReadResult;
 import io.keyflow.query.execution.LocationService;
+import io.keyflow.routing.CoordinatorAddresses;
 import io.keyflow.routing.Endpoint;
 import io.keyflow.routing.LocationTable;
 import io.keyflow.routing.NodeStatus;
@@ -18,6 +19,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Consumer;
 
 /** Carries a production router's requests over the simulated network. */
 final class SimulatedQueryTransport implements QueryTransport {
@@ -106,6 +108,19 @@ final class SimulatedQueryTransport implements QueryTransport {
               table == null
                   ? () -> listener.onFailure(LocationService.ISOLATED_MESSAGE, true)
                   : () -> listener.onTable(table));
+        });
+  }
+
+  @Override
+  public void fetchCoordinators(Endpoint node, Consumer<CoordinatorAddresses> listener) {
+    sendRequest(
+        node,
+        (_, _) -> {},
+        (server, replies) -> {
+          CoordinatorAddresses coordinators = server.getLocations().getCoordinators();
+          if (coordinators != null) {
+            replies.execute(() -> listener.accept(coordinators));
+          }
         });
   }
 

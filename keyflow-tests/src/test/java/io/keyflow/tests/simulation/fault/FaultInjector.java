@@ -8,6 +8,7 @@ import io.keyflow.protocol.metadata.CompletedCheckpoint;
 import io.keyflow.protocol.metadata.MetadataCommand;
 import io.keyflow.tests.simulation.cluster.ClusterSpec;
 import io.keyflow.tests.simulation.cluster.SimulatedCluster;
+import io.keyflow.tests.simulation.cluster.SimulatedCoordinator;
 import io.keyflow.tests.simulation.cluster.SimulatedOperator;
 import io.keyflow.tests.simulation.cluster.SimulatedSavepoint;
 import io.keyflow.tests.simulation.cluster.SimulatedWorker;
@@ -125,11 +126,7 @@ public record FaultInjector(SimulatedCluster cluster) {
       case ISOLATE_LEADER_WITH_WORKER ->
           isolateNodes(Set.of(leader.getHost(), worker.getName()), duration);
       case ISOLATE_FOLLOWER_WITH_WORKER ->
-          isolateNodes(
-              Set.of(
-                  events.drawElement(cluster.getFollowers()).getProcess().getHost(),
-                  worker.getName()),
-              duration);
+          isolateNodes(Set.of(selectFollower().getProcess().getHost(), worker.getName()), duration);
       case PARTITION_FOLLOWERS_FROM_WORKER ->
           network.isolateHost(
               worker.getName(),
@@ -257,10 +254,11 @@ public record FaultInjector(SimulatedCluster cluster) {
         .distinct()
         .filter(machineIndex -> machineIndex % ClusterSpec.ZONE_COUNT == zoneIndex)
         .forEach(machineIndex -> loseMachine(machineIndex, restartDelay));
-    stopCoordinator(
-        cluster.getCoordinators().get(zoneIndex).getProcess(),
-        SimulatedProcess::loseMachine,
-        restartDelay);
+    List<SimulatedCoordinator> coordinators = cluster.getCoordinators();
+    for (int index = zoneIndex; index < coordinators.size(); index += ClusterSpec.ZONE_COUNT) {
+      stopCoordinator(
+          coordinators.get(index).getProcess(), SimulatedProcess::loseMachine, restartDelay);
+    }
   }
 
   /** Stops all workers of a machine together for half of the time, in bursts of up to 200 ms. */
@@ -316,6 +314,12 @@ public record FaultInjector(SimulatedCluster cluster) {
     }
   }
 
+  /** Returns the leader if it is the only coordinator. */
+  SimulatedCoordinator selectFollower() {
+    List<SimulatedCoordinator> followers = cluster.getFollowers();
+    return followers.isEmpty() ? cluster.getLeader() : cluster.getEvents().drawElement(followers);
+  }
+
   private void killWorkerAndThenItsBackup(SimulatedWorker worker, Duration duration) {
     EventQueue events = cluster.getEvents();
     long endNanos = events.getNowNanos() + duration.toNanos();
@@ -368,7 +372,7 @@ public record FaultInjector(SimulatedCluster cluster) {
   }
 
   /** Separates {@code hosts} from all other nodes. The client still reaches both sides. */
-  private void isolateNodes(Set<String> hosts, Duration duration) {
+  public void isolateNodes(Set<String> hosts, Duration duration) {
     hosts.forEach(
         host ->
             cluster

@@ -1,6 +1,7 @@
 package io.keyflow.tests.simulation.fault;
 
 import io.keyflow.tests.simulation.cluster.SimulatedCluster;
+import io.keyflow.tests.simulation.cluster.SimulatedMemberOperator;
 import io.keyflow.testsupport.runtime.EventQueue;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -84,6 +85,31 @@ public final class FaultSchedule {
         kinds.add(events.drawElement(family));
       }
     }
+  }
+
+  /**
+   * Lets an operator add and remove coordinators during {@link #runFaults}. Further faults follow
+   * the steps of those changes.
+   */
+  public void startMemberChanges() {
+    var operator = new SimulatedMemberOperator(cluster);
+    kinds.add(FaultKind.KILL_COORDINATOR);
+    kinds.add(FaultKind.ISOLATE_FOLLOWER_WITH_WORKER);
+    events.scheduleRepeatedly(
+        () -> events.drawMillis(10, 800),
+        () -> {
+          if (events.getNowNanos() >= injectionEndNanos) {
+            return;
+          }
+          operator.runRandomCommand();
+          if (events.drawBoolean(0.1)) {
+            awaitedSteps.add("coordinator_membership_changed");
+          }
+          if (events.drawBoolean(0.1)) {
+            String host = new FaultInjector(cluster).selectFollower().getProcess().getHost();
+            cluster.getConsensus().delayApplying(host, events.drawMillis(20, 3000));
+          }
+        });
   }
 
   /** Injects faults for {@code duration}, waits until all have ended, and returns their count. */
