@@ -40,6 +40,20 @@ The position of a deleted file stays, because removing one restarts the job, and
   Applying that rule to every name counted the only line of a file twice, in 1 of 150 seeds.
 - **Moving the position at once when its name has new content** was rejected: the reader would be idle at the end of `log.1`, and `lag_ms` would hide the stopped source.
 - **Letting `--skip-missing-input` place a position in an edited file.** Among lines of equal length nothing locates an edit, so the operator now gives the offset.
+- **Waiting for the reader's record of every deletion.** With `source.follow-rotation` that kept new files unread while the store was slow, and proved nothing more. Only a name that is used again now waits for it.
+- **Comparing each renamed file with each position of the same first line** took 11 to 28 s for 10,000 files.
+
+## Cost
+
+One run of the listing and the comparison on a busy machine, with files of 100 lines and a header of 0, 1 or 20 lines:
+
+| Files | First discovery | Later ones | After all were renamed |
+|---|---|---|---|
+| 1,000 | 42 to 62 ms | 51 to 71 ms | 52 to 77 ms |
+| 10,000 | 405 to 478 ms | 458 to 574 ms | 491 to 665 ms |
+
+A comparison reads 16 KiB of a file, whatever its size. Files below 8 KiB that are mostly a common header share all prefix checksums, and are compared in pairs once:
+10,000 files of 20 header lines and one event took 9.5 s at their first discovery, and 364 ms later.
 
 ## What cannot be known
 

@@ -36,6 +36,12 @@ class ApiCompatibilityIT {
           "io.keyflow.routing.LocationTable.getAttempt(): METHOD_REMOVED",
           "io.keyflow.routing.NodeStatus.attempt(): METHOD_REMOVED");
 
+  /** These guessed a split's identity. SplitEnumerator.compareSplits replaces them. */
+  private static final Pattern ACCEPTED_BREAKS_SINCE_084E2116 =
+      Pattern.compile(
+          "io\\.keyflow\\.api\\.connector\\.(Source\\.isBackupName|PositionVerifier"
+              + "(\\$Match|\\.(matchSplit|mayBeCopy|mayBeEditedCopy|mayBeRotatedEdit)))\\b.*_REMOVED");
+
   @Test
   void publicModulesHaveOnlyTheAcceptedBreaks() throws IOException {
     List<JApiCmpArchive> jars = findPublicJars("api", "codec", "client", "routing", "testkit");
@@ -44,7 +50,9 @@ class ApiCompatibilityIT {
     assertThat(listBreaks("c92d8e4", jars))
         .containsExactlyInAnyOrderElementsOf(ACCEPTED_BREAKS_SINCE_C92D8E4);
     assertThat(listBreaks("../release-0.2.0/472c5287", jars)).isEmpty();
-    assertThat(listBreaks("../release-0.2.1/084e2116", jars)).isEmpty();
+    assertThat(listBreaks("../release-0.2.1/084e2116", jars))
+        .filteredOn(ACCEPTED_BREAKS_SINCE_084E2116.asMatchPredicate().negate())
+        .isEmpty();
   }
 
   /**

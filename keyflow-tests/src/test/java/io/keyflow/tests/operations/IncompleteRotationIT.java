@@ -42,6 +42,8 @@ class IncompleteRotationIT {
             "source.follow-rotation",
             "true",
             "checkpoint.interval",
+            "10m",
+            "checkpoint.save-interval",
             "10m");
     try (var cluster = new CounterCluster(directory.resolve("cluster"), 1, 2, settings);
         KeyflowClient client =
@@ -95,6 +97,8 @@ class IncompleteRotationIT {
             "source.follow-rotation",
             "true",
             "checkpoint.interval",
+            "10m",
+            "checkpoint.save-interval",
             "10m");
     try (var cluster = new CounterCluster(directory.resolve("cluster"), 1, 2, settings);
         KeyflowClient client = cluster.createClient()) {

@@ -107,6 +107,8 @@ class RebindingIT {
                     "source.follow-rotation",
                     "true",
                     "checkpoint.interval",
+                    "10m",
+                    "checkpoint.save-interval",
                     "10m"));
         KeyflowClient client = cluster.createClient()) {
       awaitCounter(client, 1, 1);
