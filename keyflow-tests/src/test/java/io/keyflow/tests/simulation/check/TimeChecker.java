@@ -77,6 +77,14 @@ public final class TimeChecker {
     return caseCounts;
   }
 
+  /** Returns the true time of the latest call that is saved. */
+  public long getLatestCallMillis() {
+    return histories.values().stream()
+        .mapToLong(history -> history.calls.getLast().callMillis())
+        .max()
+        .orElse(0);
+  }
+
   /** Returns whether the latest durable checkpoint has a timeout that has not fired. */
   public boolean hasPendingTimers() {
     return histories.values().stream().anyMatch(history -> !history.timerEventsBySplit.isEmpty());
