@@ -7,8 +7,8 @@ import com.google.protobuf.Parser;
 import io.keyflow.api.codec.ByteReader;
 import io.keyflow.api.codec.ByteWriter;
 import io.keyflow.api.connector.CheckpointStore;
-import io.keyflow.protocol.ProtocolVersions;
 import io.keyflow.protocol.assignment.KeyGroupSets;
+import io.keyflow.protocol.level.FeatureLevels;
 import io.keyflow.protocol.manifest.CheckpointObject;
 import io.keyflow.protocol.manifest.Manifest;
 import io.keyflow.protocol.manifest.ManifestDirectory;
@@ -35,7 +35,7 @@ import org.jspecify.annotations.Nullable;
 record ManifestFile(CheckpointStore store, String name) {
   /** The magic number is "KFMF" in little-endian order. */
   private static final FileFraming FRAMING =
-      new FileFraming(0x464D464B, ProtocolVersions.MANIFEST_FORMAT);
+      new FileFraming(0x464D464B, FeatureLevels.getHighestLevel().manifestFormat());
 
   private static final int FIRST_VERSION_WITH_SECTIONS = 3;
   private static final int SECTION_OBJECT_COUNT = 128;
@@ -51,13 +51,16 @@ record ManifestFile(CheckpointStore store, String name) {
   private record Section(long offset, long endOffset, int checksum) {}
 
   void writeManifest(Manifest manifest) throws IOException {
+    // A savepoint or an import copies a manifest of an earlier version, and adds new fields.
+    var framing =
+        new FileFraming(
+            FRAMING.magic(),
+            Math.max(manifest.getFormatVersion(), FeatureLevels.getLowestLevel().manifestFormat()));
     ManifestDirectory.Builder directory =
         ManifestDirectory.newBuilder()
             .setSummary(
                 Manifest.newBuilder()
-                    // A savepoint or an import copies a manifest of an earlier version, and adds
-                    // new fields.
-                    .setFormatVersion(FRAMING.version())
+                    .setFormatVersion(framing.version())
                     .setCheckpointId(manifest.getCheckpointId())
                     .setStateBytes(manifest.getStateBytes()));
     if (manifest.hasJob()) {
@@ -77,10 +80,10 @@ record ManifestFile(CheckpointStore store, String name) {
               .setChecksum(Checksums.computeCrc32c(bytes, bytes.length)));
     }
     byte[] directoryBytes = directory.build().toByteArray();
-    ByteWriter head = FRAMING.startFile();
+    ByteWriter head = framing.startFile();
     head.writeInt(directoryBytes.length);
     head.writeBytes(directoryBytes);
-    byte[] headBytes = FRAMING.finishFile(head);
+    byte[] headBytes = framing.finishFile(head);
     byte[] content = Arrays.copyOf(headBytes, headBytes.length + sections.getPosition());
     System.arraycopy(sections.getArray(), 0, content, headBytes.length, sections.getPosition());
     store.writeObject(name, content);

@@ -7,8 +7,8 @@ import io.keyflow.checkpoint.OutputRecords;
 import io.keyflow.coordinator.metadata.InputPositions;
 import io.keyflow.coordinator.metadata.MetadataQueries;
 import io.keyflow.coordinator.metadata.OutputQueries;
-import io.keyflow.protocol.ProtocolVersions;
 import io.keyflow.protocol.control.CheckpointAcknowledgement;
+import io.keyflow.protocol.level.FeatureLevels;
 import io.keyflow.protocol.manifest.CheckpointObject;
 import io.keyflow.protocol.manifest.Manifest;
 import io.keyflow.protocol.manifest.ParentManifest;
@@ -34,7 +34,7 @@ final class Manifests {
   static Manifest.Builder createHeader(
       ClusterMetadata metadata, long checkpointId, long triggerTimeMillis) {
     return Manifest.newBuilder()
-        .setFormatVersion(ProtocolVersions.MANIFEST_FORMAT)
+        .setFormatVersion(FeatureLevels.getLevel(metadata).manifestFormat())
         .setClusterId(metadata.getClusterId())
         .setCheckpointId(checkpointId)
         .setAttempt(metadata.getAttempt().getNumber())

@@ -68,6 +68,10 @@ class RollingUpgradeIT {
         assertThat(cluster.runCommand("feature-level", "--raise").assertSuccess())
             .contains("The cluster is at feature level " + NEXT_LEVEL);
 
+        writeSavepoint("after");
+        assertThat(KeyflowProgram.runKeyflow("inspect", directory.resolve("after")).assertFailure())
+            .contains("version is " + NextLevelBuild.NEXT_LEVEL.manifestFormat());
+
         assertRefusesPresentBuild("worker-0");
         assertRefusesPresentBuild("coordinator-1");
         Path logDirectory = directory.resolve("cluster/coordinator-1/raft");
