@@ -199,7 +199,7 @@ public final class Stage<O> extends EventStream<O> {
           if (context.getTimestamp() > context.getWatermark()
               || !origins.hasEventTime(((StageContext<O>) context).findSourceName())) {
             input.function().processEvent(event, context);
-          } else if (policy == LatePolicy.REJECT || ((StageContext<O>) context).isResubmitted()) {
+          } else if (policy == LatePolicy.REJECT || ((StageContext<O>) context).isReplayed()) {
             context.rejectEvent(
                 "Late event: timestamp %d is not after watermark %d"
                     .formatted(context.getTimestamp(), context.getWatermark()));

@@ -134,7 +134,7 @@ final class WindowFunction<T, A> implements KeyedFunction<T, WindowResult<A>>, P
 
   private boolean mayDropEvent(StageContext<?> context) {
     return latePolicy == LatePolicy.DROP
-        && !context.isResubmitted()
+        && !context.isReplayed()
         && requireNonNull(origins).hasEventTime(context.findSourceName());
   }
 

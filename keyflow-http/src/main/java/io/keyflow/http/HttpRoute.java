@@ -10,21 +10,28 @@ import java.util.function.Predicate;
  * @param pathTemplate a path in which {@code {name}} matches one segment, such as {@code
  *     /v1/workers/{name}/drain}
  * @param allowsOrigin selects the other origins whose pages may call the route
+ * @param maxBodyBytes the size of a body that the route needs. A node accepts the greatest of its
+ *     routes
  */
 public record HttpRoute(
     String method,
     String pathTemplate,
     Permission permission,
     HttpHandler handler,
-    Predicate<String> allowsOrigin) {
+    Predicate<String> allowsOrigin,
+    int maxBodyBytes) {
+  static final int DEFAULT_MAX_BODY_BYTES = 64 * 1024;
+
   /** Creates a route for GET and HEAD. */
   public static HttpRoute get(String pathTemplate, Permission permission, HttpHandler handler) {
-    return new HttpRoute("GET", pathTemplate, permission, handler, _ -> false);
+    return new HttpRoute(
+        "GET", pathTemplate, permission, handler, _ -> false, DEFAULT_MAX_BODY_BYTES);
   }
 
   /** Creates a route for POST. */
   public static HttpRoute post(String pathTemplate, Permission permission, HttpHandler handler) {
-    return new HttpRoute("POST", pathTemplate, permission, handler, _ -> false);
+    return new HttpRoute(
+        "POST", pathTemplate, permission, handler, _ -> false, DEFAULT_MAX_BODY_BYTES);
   }
 
   /**
@@ -32,7 +39,11 @@ public record HttpRoute(
    */
   public HttpRoute allowReadsFrom(Predicate<String> pageOrigins) {
     return method.equals("GET")
-        ? new HttpRoute(method, pathTemplate, permission, handler, pageOrigins)
+        ? new HttpRoute(method, pathTemplate, permission, handler, pageOrigins, maxBodyBytes)
         : this;
+  }
+
+  public HttpRoute withMaxBodyBytes(int sizeBytes) {
+    return new HttpRoute(method, pathTemplate, permission, handler, allowsOrigin, sizeBytes);
   }
 }

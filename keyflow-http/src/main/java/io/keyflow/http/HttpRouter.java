@@ -32,6 +32,7 @@ public final class HttpRouter {
 
   private final List<RouteQueue> queues;
   private final AccessPolicy policy;
+  private final int maxBodyBytes;
   private final Predicate<String> isProbePath;
 
   /** The handlers of raw paths that match {@code isProbePath} run on the calling thread. */
@@ -42,7 +43,15 @@ public final class HttpRouter {
       Predicate<String> isProbePath) {
     this.queues = routes.stream().map(route -> new RouteQueue(route, handlerExecutor)).toList();
     this.policy = policy;
+    this.maxBodyBytes =
+        routes.stream()
+            .mapToInt(HttpRoute::maxBodyBytes)
+            .reduce(HttpRoute.DEFAULT_MAX_BODY_BYTES, Math::max);
     this.isProbePath = isProbePath;
+  }
+
+  public int getMaxBodyBytes() {
+    return maxBodyBytes;
   }
 
   public AccessPolicy getPolicy() {

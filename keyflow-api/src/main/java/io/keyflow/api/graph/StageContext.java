@@ -15,5 +15,5 @@ public interface StageContext<O> extends KeyedContext<O> {
    * Returns whether the current event derives from an operator's resubmission, and so is never
    * dropped.
    */
-  boolean isResubmitted();
+  boolean isReplayed();
 }

@@ -17,6 +17,8 @@ public record AdminApi(
     SavepointProcedure savepoints,
     RestoreProcedure restores,
     BackgroundOperations operations) {
+  /** Admits the positions of about 20,000 partitions. */
+  private static final int MAX_RESTORE_BODY_BYTES = 2 << 20;
 
   public List<HttpRoute> createRoutes(LeaderRoutes routes) {
     return List.of(
@@ -29,7 +31,9 @@ public record AdminApi(
         routes.createPostRoute("/v1/workers/{name}/drain", this::drainWorker),
         routes.createPostRoute("/v1/machines/{name}/drain", this::drainMachine),
         routes.createPostRoute("/v1/savepoints", this::startSavepoint),
-        routes.createPostRoute("/v1/restore", this::startRestore),
+        routes
+            .createPostRoute("/v1/restore", this::startRestore)
+            .withMaxBodyBytes(MAX_RESTORE_BODY_BYTES),
         routes.createPostRoute("/v1/resume", _ -> resumeJob()));
   }
 

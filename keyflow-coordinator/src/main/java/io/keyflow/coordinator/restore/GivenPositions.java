@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * The positions that an operator gives, as their sources have verified them. Performs no I/O.
@@ -18,6 +19,8 @@ import java.util.stream.Collectors;
  */
 record GivenPositions(List<SplitPosition> positions, List<String> skippedInput) {
   static final GivenPositions NONE = new GivenPositions(List.of(), List.of());
+
+  private static final int MAX_LISTED_PROBLEM_COUNT = 20;
 
   /**
    * The positions of a state after the replacement.
@@ -36,7 +39,13 @@ record GivenPositions(List<SplitPosition> positions, List<String> skippedInput) 
       throw new RestoreException(
           WaitReason.Code.SOURCE_DATA_LOST,
           "The positions are invalid, and nothing was changed",
-          problems);
+          problems.size() <= MAX_LISTED_PROBLEM_COUNT
+              ? problems
+              : Stream.concat(
+                      problems.stream().limit(MAX_LISTED_PROBLEM_COUNT),
+                      Stream.of(
+                          "and %d more".formatted(problems.size() - MAX_LISTED_PROBLEM_COUNT)))
+                  .toList());
     }
   }
 

@@ -116,7 +116,7 @@ public final class FunctionContext<O> implements StageContext<O> {
   }
 
   @Override
-  public boolean isResubmitted() {
+  public boolean isReplayed() {
     return ResubmittedOffsets.hasMark(metadata.getSourceOffset());
   }
 

@@ -62,7 +62,6 @@ public final class HttpConnection extends ScheduledConnection
   private static final int MAX_REQUEST_LINE_BYTES = 3 * KeyGroups.MAX_KEY_BYTES + 1024;
 
   private static final int MAX_HEADER_BYTES = 32 * 1024;
-  private static final int MAX_BODY_BYTES = 64 * 1024;
   private static final Duration PROBE_TIMEOUT = Duration.ofSeconds(10);
 
   /**
@@ -137,7 +136,7 @@ public final class HttpConnection extends ScheduledConnection
                     .setMaxInitialLineLength(MAX_REQUEST_LINE_BYTES)
                     .setMaxHeaderSize(MAX_HEADER_BYTES),
                 MAX_QUEUED_REQUESTS),
-            new RequestAggregator(MAX_BODY_BYTES, this::requestContinue),
+            new RequestAggregator(router.getMaxBodyBytes(), this::requestContinue),
             new IdleStateHandler(0, 0, idleTimeout.toNanos(), TimeUnit.NANOSECONDS),
             this);
   }
@@ -399,7 +398,7 @@ public final class HttpConnection extends ScheduledConnection
         || StandardRoutes.isLocationsTarget(request.uri());
   }
 
-  private static FullHttpResponse describeMalformedRequest(Throwable cause) {
+  private FullHttpResponse describeMalformedRequest(Throwable cause) {
     return switch (cause) {
       case TooLongHttpLineException _ ->
           Responses.fromError(
@@ -410,7 +409,8 @@ public final class HttpConnection extends ScheduledConnection
               "The headers exceed the limit of %d bytes or %d lines."
                   .formatted(MAX_HEADER_BYTES, RequestMeter.MAX_HEADER_COUNT));
       case TooLongHttpContentException _ ->
-          Responses.fromError(413, "The body exceeds the limit of " + MAX_BODY_BYTES + " bytes.");
+          Responses.fromError(
+              413, "The body exceeds the limit of " + router.getMaxBodyBytes() + " bytes.");
       default ->
           Responses.fromError(
               400, "The request is not valid HTTP/1.1. RESP is served on the previous port.");

@@ -17,6 +17,8 @@ import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
 import java.util.regex.Pattern;
 import org.apache.kafka.clients.producer.ProducerRecord;
@@ -130,6 +132,18 @@ class AdminApiIT {
         .hasMessageContaining("exclude each other");
     assertThatThrownBy(() -> admin.postJson("/v1/workers/absent/drain", Map.of()))
         .hasMessageContaining("'absent'");
+  }
+
+  @Test
+  void validatesEachOfThousandsOfPositions() {
+    List<Map<String, Object>> positions = new ArrayList<>();
+    for (int partition = 0; partition < 10_000; partition++) {
+      positions.add(Map.of("source", "events", "partition", partition, "offset", 0));
+    }
+    positions.add(Map.of("source", "events", "partition", "events-0", "offset", 1.5));
+
+    assertThatThrownBy(() -> admin.postJson("/v1/restore", Map.of("positions", positions)))
+        .hasMessageContaining("offset is 1.5");
   }
 
   @Test
