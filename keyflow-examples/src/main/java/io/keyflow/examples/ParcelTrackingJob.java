@@ -2,10 +2,12 @@ package io.keyflow.examples;
 
 import io.keyflow.api.Job;
 import io.keyflow.api.JobBuilder;
+import io.keyflow.api.Stage;
 import io.keyflow.api.codec.Codecs;
 import io.keyflow.api.codec.EncodedEvent;
 import io.keyflow.api.codec.RecordPrefix;
 import io.keyflow.api.function.KeyedContext;
+import io.keyflow.api.function.KeyedFunction;
 import io.keyflow.api.state.ListStateDescriptor;
 import io.keyflow.api.state.StateReader;
 import io.keyflow.api.state.ValueStateDescriptor;
@@ -37,10 +39,15 @@ public final class ParcelTrackingJob implements Job {
 
   @Override
   public void define(JobBuilder job) {
-    job.readJson("scans", Scan.class)
+    defineStage(job, ParcelTrackingJob::applyScan);
+  }
+
+  static <O> Stage<O> defineStage(
+      JobBuilder job, KeyedFunction<EncodedEvent<StoredScan>, O> function) {
+    return job.readJson("scans", Scan.class)
         .keyBy(Scan::parcelId, StoredScan.class, StoredScan::from)
         .withoutDecoding()
-        .process("parcels", ParcelTrackingJob::applyScan)
+        .process("parcels", function)
         .withState(TOTALS, LATEST, HISTORY)
         .withTimeToLive(Duration.ofDays(30))
         .withView("location", Codecs.of(Location.class), ParcelTrackingJob::getLocation)
@@ -48,7 +55,7 @@ public final class ParcelTrackingJob implements Job {
   }
 
   /** Decodes the two fields that it needs, and stores the scan as it arrived. */
-  private static void applyScan(EncodedEvent<StoredScan> event, KeyedContext<Void> parcel) {
+  static ScanOrder applyScan(EncodedEvent<StoredScan> event, KeyedContext<?> parcel) {
     ScanOrder scan = event.decode(SCAN_ORDER);
     Totals totals = parcel.get(TOTALS).getOrDefault(NO_SCANS);
     boolean isLatest = scan.isAfter(totals.latestEventTime(), totals.latestScanId());
@@ -64,6 +71,7 @@ public final class ParcelTrackingJob implements Job {
     if (isLatest) {
       parcel.get(LATEST).setEncoded(event);
     }
+    return scan;
   }
 
   private static @Nullable Location getLocation(StateReader parcel) {

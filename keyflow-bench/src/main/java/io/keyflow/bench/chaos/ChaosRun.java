@@ -48,6 +48,8 @@ public final class ChaosRun {
           "2MiB",
           "checkpoint.interval",
           "500ms",
+          "checkpoint.save-interval",
+          "250ms",
           "recovery.join-delay",
           "300ms",
           "recovery.max-restart-backoff",

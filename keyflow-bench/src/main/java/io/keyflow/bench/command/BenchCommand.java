@@ -11,6 +11,7 @@ import io.keyflow.bench.cluster.TestCluster;
 import io.keyflow.bench.fault.FaultKind;
 import io.keyflow.bench.fault.FaultSchedule;
 import io.keyflow.bench.load.LoadGenerator;
+import io.keyflow.bench.load.OutputProbe;
 import io.keyflow.bench.network.NetworkNamespaces;
 import io.keyflow.bench.network.VirtualMachines;
 import io.keyflow.bench.workload.Shard;
@@ -51,6 +52,8 @@ public final class BenchCommand implements Subcommand {
           "500",
           "retry.backoff.max.ms",
           "100");
+
+  private static final String JOB_CLASS_KEY = "job.class-name";
 
   @Spec private CommandSpec spec = CommandSpec.create();
   @Mixin private final FaultOptions faultOptions = new FaultOptions();
@@ -119,6 +122,10 @@ public final class BenchCommand implements Subcommand {
             requireNonNullElse(machines, new NodeCustomizer() {}),
             home,
             faultOptions.getBrokerCount());
+    // An earlier distribution lacks that job, and a backlog has no meaningful delay.
+    if (distribution == null && !drain) {
+      clusterOptions.settings.putIfAbsent(JOB_CLASS_KEY, OutputProbe.JOB_CLASS_NAME);
+    }
     ObjectNode report;
     try (RunDirectory directory = clusterOptions.createDirectory();
         TestCluster cluster = clusterOptions.startCluster(directory, profile, nodes);
@@ -131,6 +138,9 @@ public final class BenchCommand implements Subcommand {
                     .withProperties(nodes.brokerCount() > 1 ? FAILOVER_PROPERTIES : Map.of()),
                 HistoryWriter.DISABLED);
         var benchmark = new LocalBenchmark(cluster, machines, load)) {
+      if (OutputProbe.JOB_CLASS_NAME.equals(clusterOptions.settings.get(JOB_CLASS_KEY))) {
+        load.startOutputProbe();
+      }
       benchmark.prepareState(workload);
       report =
           drain

@@ -109,7 +109,8 @@ final class LocalBenchmark implements AutoCloseable {
           RECOVERY_TIMEOUT.plus(checkpointInterval.multipliedBy(RETAINED_INTERVAL_COUNT));
       topic.setConfig("retention.ms", Long.toString(retention.toMillis()));
     }
-    var schedule = new FaultSchedule(cluster.getAdmin(), random, checkpointInterval, faultDelay);
+    var schedule =
+        new FaultSchedule(cluster.getAdmin(), random, cluster.getCheckpointConfig(), faultDelay);
     waitUntilStable();
     StepLog.printStep("Measuring the steady state");
     long startMillis = Math.ceilDiv(LoadClock.getMillis(), 1000) * 1000;

@@ -3,6 +3,7 @@ package io.keyflow.bench.fault;
 import io.keyflow.bench.cluster.AdminView;
 import io.keyflow.bench.load.LoadClock;
 import io.keyflow.coordinator.status.CheckpointStatus;
+import io.keyflow.runtime.config.CheckpointConfig;
 import java.time.Duration;
 import java.util.EnumSet;
 import java.util.List;
@@ -17,7 +18,7 @@ import java.util.random.RandomGenerator;
  * one thread.
  */
 public final class FaultSchedule {
-  /** The time from a checkpoint's start to a fault that has no random time. */
+  /** The time from a snapshot's start to a fault that has no random time. */
   public static final Duration DEFAULT_DELAY = Duration.ofSeconds(9);
 
   /** Leaves time to select the fault's targets. */
@@ -35,7 +36,7 @@ public final class FaultSchedule {
 
   private final AdminView admin;
   private final RandomGenerator random;
-  private final Duration checkpointInterval;
+  private final CheckpointConfig config;
   private final Optional<Duration> fixedDelay;
   private final Set<FaultKind> injectedKinds = EnumSet.noneOf(FaultKind.class);
   private final Set<FaultKind> kindsBeforeCompletion = EnumSet.noneOf(FaultKind.class);
@@ -43,11 +44,11 @@ public final class FaultSchedule {
   public FaultSchedule(
       AdminView admin,
       RandomGenerator random,
-      Duration checkpointInterval,
+      CheckpointConfig config,
       Optional<Duration> fixedDelay) {
     this.admin = admin;
     this.random = random;
-    this.checkpointInterval = checkpointInterval;
+    this.config = config;
     this.fixedDelay = fixedDelay;
   }
 
@@ -71,11 +72,10 @@ public final class FaultSchedule {
 
   private Plan planFault(FaultKind kind) {
     if (fixedDelay.isPresent() || !kind.losesMachine()) {
-      long triggerMillis = admin.waitForCheckpointTrigger().triggerTimeMs();
-      return new Plan(kind, triggerMillis + fixedDelay.orElse(DEFAULT_DELAY).toMillis(), 0);
+      return new Plan(kind, planTimeAfterSnapshot(fixedDelay.orElse(DEFAULT_DELAY)), 0);
     }
     if (injectedKinds.add(kind) || kindsBeforeCompletion.contains(kind)) {
-      long delayMillis = LEAD_MILLIS + random.nextLong(checkpointInterval.toMillis());
+      long delayMillis = LEAD_MILLIS + random.nextLong(config.interval().toMillis());
       return new Plan(kind, LoadClock.getMillis() + delayMillis, 0);
     }
     long minDurationMillis =
@@ -84,11 +84,34 @@ public final class FaultSchedule {
             .mapToLong(CheckpointStatus::durationMs)
             .min()
             .orElse(0);
+    long delayMillis = (long) (COMPLETION_FRACTION * minDurationMillis);
     CheckpointStatus checkpoint = admin.waitForCheckpointTrigger();
-    return new Plan(
-        kind,
-        checkpoint.triggerTimeMs() + (long) (COMPLETION_FRACTION * minDurationMillis),
-        checkpoint.id());
+    if (findCompactedSnapshot().isPresent()) {
+      // An entry of the checkpoint log completes before a poll sees it, so aim at the next one.
+      kindsBeforeCompletion.add(kind);
+      return new Plan(
+          kind, checkpoint.triggerTimeMs() + config.saveInterval().toMillis() + delayMillis, 0);
+    }
+    return new Plan(kind, checkpoint.triggerTimeMs() + delayMillis, checkpoint.id());
+  }
+
+  private long planTimeAfterSnapshot(Duration delay) {
+    Optional<CheckpointStatus> snapshot = findCompactedSnapshot();
+    if (snapshot.isEmpty()) {
+      return admin.waitForCheckpointTrigger().triggerTimeMs() + delay.toMillis();
+    }
+    // A snapshot beside an entry is listed only once it has completed.
+    long timeMillis = snapshot.get().triggerTimeMs() + delay.toMillis();
+    long intervalMillis = config.interval().toMillis();
+    long missingMillis = Math.max(0, LoadClock.getMillis() + LEAD_MILLIS - timeMillis);
+    return timeMillis + Math.ceilDiv(missingMillis, intervalMillis) * intervalMillis;
+  }
+
+  /** Returns the latest snapshot, unless the cluster has no checkpoint log or predates it. */
+  private Optional<CheckpointStatus> findCompactedSnapshot() {
+    return listCompletedCheckpoints().reversed().stream()
+        .filter(checkpoint -> config.isLogEnabled() && checkpoint.snapshot())
+        .findFirst();
   }
 
   private List<CheckpointStatus> listCompletedCheckpoints() {

@@ -35,6 +35,7 @@ public final class LoadGenerator implements AutoCloseable {
   private final StateVerifier verifier;
   private final FreshnessProbe freshnessProbe;
   private final SubscriptionLoad subscriptionLoad;
+  private final OutputProbe outputProbe;
   private final List<ScanLoad> scanLoads = new ArrayList<>();
   private @Nullable QueryLoad queryLoad;
   private @Nullable DirectReaders directReaders;
@@ -56,6 +57,7 @@ public final class LoadGenerator implements AutoCloseable {
             new Timeline());
     clients = new QueryClients(context);
     subscriptionLoad = new SubscriptionLoad(context);
+    outputProbe = new OutputProbe(context);
     verifier = new StateVerifier(context, clients);
     freshnessProbe = new FreshnessProbe(workload, context.timeline());
   }
@@ -104,6 +106,11 @@ public final class LoadGenerator implements AutoCloseable {
     }
   }
 
+  /** Measures and checks the output of later scans. The job must be that of {@link OutputProbe}. */
+  public void startOutputProbe() {
+    outputProbe.startConsumer();
+  }
+
   public void startScans() {
     Shard shard = context.oracle().getShard();
     int threadCount =
@@ -120,7 +127,8 @@ public final class LoadGenerator implements AutoCloseable {
               streamIndex,
               clients,
               freshnessProbe,
-              subscriptionLoad));
+              subscriptionLoad,
+              outputProbe));
     }
   }
 
@@ -155,6 +163,7 @@ public final class LoadGenerator implements AutoCloseable {
     stopQueries();
     verifier.verifyLocations(LoadClock.getMillis() + CATCH_UP_TIMEOUT.toMillis());
     subscriptionLoad.verifyFinalPushes(CATCH_UP_TIMEOUT);
+    outputProbe.verifyReceipts(CATCH_UP_TIMEOUT);
     var totals =
         new LoadRecord.Totals(
             context.oracle().getLocalParcelCount(),
@@ -186,7 +195,8 @@ public final class LoadGenerator implements AutoCloseable {
   @Override
   public void close() {
     try (clients;
-        freshnessProbe) {
+        freshnessProbe;
+        outputProbe) {
       stopQueries();
       scanLoads.forEach(ScanLoad::close);
     }

@@ -27,6 +27,7 @@ final class ScanLoad implements AutoCloseable {
   private final QueryClients clients;
   private final FreshnessProbe freshnessProbe;
   private final SubscriptionLoad subscriptionLoad;
+  private final OutputProbe outputProbe;
   private final ParcelSampler sampler;
   private final ScanProducer producer;
   private final Queue<SentScan> scansNotYetDue = new ArrayDeque<>();
@@ -39,7 +40,9 @@ final class ScanLoad implements AutoCloseable {
       int streamIndex,
       QueryClients clients,
       FreshnessProbe freshnessProbe,
-      SubscriptionLoad subscriptionLoad) {
+      SubscriptionLoad subscriptionLoad,
+      OutputProbe outputProbe) {
+    this.outputProbe = outputProbe;
     this.subscriptionLoad = subscriptionLoad;
     this.context = context;
     this.shard = shard;
@@ -65,6 +68,7 @@ final class ScanLoad implements AutoCloseable {
     long scheduledMillis = scheduledMicros / 1000;
     subscriptionLoad.recordScan(parcelIndex, nowMicros);
     int scanCount = producer.sendScan(parcelIndex);
+    outputProbe.recordScan(parcelIndex, scanCount - 1, nowMicros);
     context.timeline().recordSend(Counter.SCANS, Counter.LATE_SCANS, scheduledMillis, nowMillis);
     if (++sentCount % freshnessProbe.getEventsPerProbe() == 0) {
       freshnessProbe.startProbe(nowMicros, () -> queryVisibility(parcelIndex, scanCount));

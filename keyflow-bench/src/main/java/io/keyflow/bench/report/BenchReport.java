@@ -82,6 +82,7 @@ public final class BenchReport {
     addPercentiles("query", timeline.getHistogram(Distribution.QUERY_LATENCY, steady));
     addPercentiles("push", timeline.getHistogram(Distribution.PUSH_DELAY, steady));
     addPercentiles("freshness", timeline.getHistogram(Distribution.FRESHNESS, steady));
+    addPercentiles("output", timeline.getHistogram(Distribution.OUTPUT_DELAY, steady));
     json.put("not_good_second_count", analysis.countNotGoodSeconds(steady));
     json.put("state_bytes", getMaxSample(steady, ClusterRecord.Sample::stateBytes));
     addCounts(json, steady);
@@ -141,16 +142,13 @@ public final class BenchReport {
   /** The times are null if there was no fault, or one without a recovery. */
   private static ObjectNode summarizeFaults(List<ObjectNode> entries) {
     ObjectNode summary = Json.MAPPER.createObjectNode().put("fault_count", entries.size());
-    summary.putNull("recovery_seconds").putNull("max_recovery_seconds");
+    summary.putNull("recovery_seconds").putNull("max_recovery_seconds").putNull("serving_seconds");
     if (entries.isEmpty()) {
       return summary;
     }
     if (entries.stream().allMatch(entry -> entry.hasNonNull("recovery_seconds"))) {
-      long[] millis =
-          entries.stream()
-              .mapToLong(entry -> Math.round(1e3 * entry.path("recovery_seconds").asDouble()))
-              .sorted()
-              .toArray();
+      long[] millis = sortMillis(entries, "recovery_seconds");
+      summary.put("serving_seconds", getMedian(sortMillis(entries, "serving_seconds")) / 1e3);
       summary.put("recovery_seconds", getMedian(millis) / 1e3);
       summary.put("max_recovery_seconds", millis[millis.length - 1] / 1e3);
     }
@@ -163,6 +161,13 @@ public final class BenchReport {
     return summary
         .put("fault_not_good_query_count", getMedian(counts))
         .put("max_fault_not_good_query_count", counts[counts.length - 1]);
+  }
+
+  private static long[] sortMillis(List<ObjectNode> entries, String secondsField) {
+    return entries.stream()
+        .mapToLong(entry -> Math.round(1e3 * entry.path(secondsField).asDouble()))
+        .sorted()
+        .toArray();
   }
 
   private void addNeedlessRollbacks(List<FaultRecord> faults) {
@@ -187,6 +192,12 @@ public final class BenchReport {
             invalidReasons.add(
                 "No 10 consecutive good seconds within %.0f s of %s"
                     .formatted(interval.toSeconds(), fault.kind())));
+    entry.putNull("serving_seconds");
+    recoveryMillis.ifPresent(
+        millis ->
+            entry.put(
+                "serving_seconds",
+                analysis.findServingMillis(interval.startMillis(), millis) / 1e3));
     entry.put("refusal_ms", analysis.getRefusalMillis(interval));
     addCounts(entry, interval);
     addCheckpointPosition(entry, interval.startMillis());

@@ -41,6 +41,25 @@ public final class RecoveryAnalysis {
     return OptionalLong.empty();
   }
 
+  /**
+   * Returns the time from a fault to the end of the last query of its recovery that waited longer
+   * than a good one. Every key is answered again by then, though perhaps with stale state.
+   */
+  public long findServingMillis(long faultMillis, long recoveryMillis) {
+    long endMillis = faultMillis;
+    for (long start = faultMillis - faultMillis % SLOT_MILLIS;
+        start < faultMillis + recoveryMillis;
+        start += SLOT_MILLIS) {
+      long latencyMillis =
+          timeline.getValue(Counter.MAX_LATENCY_MILLIS, new Interval(start, start + SLOT_MILLIS));
+      if (latencyMillis > MAX_GOOD_LATENCY_MILLIS) {
+        // A slot's first query for an unavailable key waits longest.
+        endMillis = Math.max(endMillis, Math.max(start, faultMillis) + latencyMillis);
+      }
+    }
+    return endMillis - faultMillis;
+  }
+
   /** Counts the seconds with too many queries that are not good, or with no query at all. */
   public int countNotGoodSeconds(Interval interval) {
     int secondCount = 0;

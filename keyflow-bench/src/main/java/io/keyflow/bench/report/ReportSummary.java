@@ -43,7 +43,8 @@ public final class ReportSummary {
             "freshness_p50_ms",
             "freshness_p99_ms",
             "push_p50_ms",
-            "push_p99_ms"));
+            "push_p99_ms",
+            "output_p99_ms"));
     lines.add(
         formatFields(
             report,
@@ -60,6 +61,7 @@ public final class ReportSummary {
               + formatFields(
                   fault,
                   "recovery_seconds",
+                  "serving_seconds",
                   "duration_seconds",
                   "refusal_ms",
                   "good_query_share",

@@ -29,7 +29,9 @@ public final class Timeline {
     /** From handing a scan to the producer to receiving an answer that reflects it. */
     FRESHNESS,
     /** From handing a scan to the producer to receiving a push that counts it. */
-    PUSH_DELAY
+    PUSH_DELAY,
+    /** From handing a scan to the producer to consuming the committed output for it. */
+    OUTPUT_DELAY
   }
 
   /** The stored form of one second, with compressed HdrHistograms: about 1 KB of JSON. */

@@ -164,9 +164,7 @@ final class BarrierLifecycle implements LeaderComponent {
           if (verifySplits(barrier, worker, message.getInput())) {
             upload.addAcknowledgement(worker, message);
             upload.recordProgress(worker, context.getNowNanos());
-            if (upload.isWriter(worker)) {
-              history.recordAcknowledged(barrier, worker);
-            }
+            history.recordAcknowledged(barrier, worker);
           }
         });
   }

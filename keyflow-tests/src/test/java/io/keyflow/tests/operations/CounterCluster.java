@@ -54,7 +54,9 @@ final class CounterCluster implements AutoCloseable {
       allSettings.put("job.jar", writeJobJar(directory).toString());
       allSettings.put("job.class-name", CounterJob.class.getName());
     }
-    allSettings.putIfAbsent("checkpoint.interval", "500ms");
+    if (allSettings.putIfAbsent("checkpoint.interval", "500ms") == null) {
+      allSettings.putIfAbsent("checkpoint.save-interval", "200ms");
+    }
     allSettings.put("checkpoint.split-discovery-interval", "500ms");
     processes =
         LocalCluster.start(

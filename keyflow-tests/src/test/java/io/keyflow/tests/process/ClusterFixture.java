@@ -47,7 +47,9 @@ public final class ClusterFixture implements AutoCloseable {
       Path directory, int workerCount, Map<String, String> settings, NodeCustomizer customizer)
       throws IOException {
     var allSettings = new HashMap<>(settings);
-    allSettings.putIfAbsent("checkpoint.interval", "1s");
+    if (allSettings.putIfAbsent("checkpoint.interval", "1s") == null) {
+      allSettings.putIfAbsent("checkpoint.save-interval", "400ms");
+    }
     cluster =
         TestCluster.startCluster(
             RunDirectory.createDirectory(directory.resolve("cluster")),

@@ -153,7 +153,7 @@ class PausedWorkerScenarioTest extends SimulationScenario {
 
   @Test
   void waitsForPausedCopiesThatIncludeTheReaderOfADeletedSplit() {
-    startCluster(6);
+    startCluster(6, 1, NO_LOG);
     runForSeconds(6);
     cluster.getSource().hideFirstSplit();
 

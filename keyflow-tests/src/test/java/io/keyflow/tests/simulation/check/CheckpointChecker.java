@@ -35,7 +35,7 @@ public final class CheckpointChecker {
   private final TimeChecker timeChecker;
   private final Set<Long> triggeredIds = new HashSet<>();
   private final Map<Long, Set<Object>> acknowledgedWorkers = new HashMap<>();
-  private final Map<Long, Set<String>> sendingWorkers = new HashMap<>();
+
   private final Map<Long, Set<String>> participants = new HashMap<>();
   private final Set<Long> abortedIds = new HashSet<>();
   private final Map<Long, Set<String>> objectNamesByCompletedId = new HashMap<>();
@@ -105,15 +105,6 @@ public final class CheckpointChecker {
             () -> "C5: completed checkpoint " + id + " was aborted");
       }
       default -> {}
-    }
-  }
-
-  /** The leader logs no acknowledgement of a worker that has sent its part to a writer (D4). */
-  public void recordWorkerEvent(long incarnation, String type, Map<String, ?> fields) {
-    if (type.equals("checkpoint_acknowledged") && "".equals(fields.get("object_name"))) {
-      sendingWorkers
-          .computeIfAbsent((Long) fields.get("checkpoint_id"), _ -> new HashSet<>())
-          .add("%016x".formatted(incarnation));
     }
   }
 
@@ -274,12 +265,10 @@ public final class CheckpointChecker {
         checkpoint.getAttempt() == attempt.getNumber()
             || id <= survivingIdLimits.get(checkpoint.getAttempt()),
         () -> "C2, M2: checkpoint " + id + " completed after an attempt had rolled it back");
-    Set<Object> acknowledged = new HashSet<>(acknowledgedWorkers.getOrDefault(id, Set.of()));
-    if (checkpoint.getLogged()) {
-      acknowledged.addAll(sendingWorkers.getOrDefault(id, Set.of()));
-    }
     events.checkInvariant(
-        acknowledged.containsAll(participants.getOrDefault(id, Set.of())),
+        acknowledgedWorkers
+            .getOrDefault(id, Set.of())
+            .containsAll(participants.getOrDefault(id, Set.of())),
         () -> "C2: checkpoint " + id + " completed without every acknowledgement");
 
     CheckpointContentChecker.Result result =

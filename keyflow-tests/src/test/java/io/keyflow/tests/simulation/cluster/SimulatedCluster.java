@@ -290,13 +290,7 @@ public final class SimulatedCluster implements AutoCloseable {
                   "worker-" + index,
                   List.of(
                       (type, fields) ->
-                          replicationChecker.checkWorkerEvent("worker-" + index, type, fields),
-                      (type, fields) -> {
-                        if (workers.containsKey(index)) {
-                          checkpointChecker.recordWorkerEvent(
-                              workers.get(index).getIncarnation(), type, fields);
-                        }
-                      })),
+                          replicationChecker.checkWorkerEvent("worker-" + index, type, fields))),
               index);
       workers.put(index, worker);
       incarnations.put(worker.getIncarnation(), worker);
