@@ -55,6 +55,7 @@ Each bug of 0.2.0 has a file of its own, which the table omits: `bug-NNN-*.md` b
 | | [data-identity](data-identity.md) | Positions that follow their data, store ownership and attempt numbers |
 | | [owner-record-versions](owner-record-versions.md) | The owner record on a versioned bucket |
 | | [fallback-wait](fallback-wait.md) | How long a fallback waits for input |
+| | [checkpoint-log](checkpoint-log.md) | Saving every second: entries, writers, and snapshots as compaction |
 | | [slow-store](slow-store.md) | Timeouts that count from the last progress |
 | Control plane | [coordinator](coordinator.md) | Level-triggered control and unhealthy workers |
 | | [handoff](handoff.md) | Moving key groups without a rollback, and the restructuring before it |

@@ -56,6 +56,10 @@ public final class ObjectNames {
         + String.format(Locale.ROOT, "%d-%016x.log", attempt, incarnation);
   }
 
+  static boolean isLogObject(String name) {
+    return name.endsWith(".log");
+  }
+
   public static String getObjectName(
       String clusterId, long checkpointId, long attempt, long incarnation) {
     return getClusterPrefix(clusterId)

@@ -171,6 +171,21 @@ final class BarrierSchedule {
             || MetadataQueries.getLogLength(context.getMetadata()) >= MAX_LOG_LENGTH);
   }
 
+  /**
+   * Returns whether a periodic snapshot should follow one more entry. Its own entry waits until the
+   * bases are encoded, which must not add to the age of output that is already due.
+   */
+  boolean shouldSaveBeforeSnapshot() {
+    long dueNanos = lastSnapshotNanos + config.interval().toNanos();
+    long nowNanos = context.getNowNanos();
+    return config.isLogEnabled()
+        && lastUploadNanos < dueNanos
+        && dueNanos <= nowNanos
+        && nowNanos - lastUploadNanos > config.saveInterval().toNanos() / 2
+        && !activity.isSaved()
+        && computeBacklogPauseNanos() == 0;
+  }
+
   /** Returns whether the checkpoint log should get an entry. An idle job gets none (D4). */
   boolean isEntryDue() {
     return config.isLogEnabled()

@@ -307,7 +307,7 @@ public final class CheckpointController implements LeaderComponent {
       proposeAllocation(
           AllocateCheckpoint.newBuilder()
               .setLogged(isLogged)
-              .setStartsSnapshot(isLogged && isSnapshotDue));
+              .setStartsSnapshot(isLogged && isSnapshotDue && (isUrgent || !schedule.shouldSaveBeforeSnapshot())));
     }
   }
 

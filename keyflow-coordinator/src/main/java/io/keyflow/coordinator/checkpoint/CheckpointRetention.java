@@ -116,8 +116,8 @@ public final class CheckpointRetention implements LeaderComponent {
                 > Math.max(sweptUploadId, MetadataQueries.getDurableCheckpointId(metadata).value());
     List<Long> expiredIds =
         listExpiredCheckpoints(metadata).stream()
-            .filter(checkpoint -> !checkpointsByPinId.containsValue(checkpoint))
             .map(CompletedCheckpoint::getCheckpointId)
+.filter(id -> checkpointsByPinId.values().stream().noneMatch(pinned -> pinned.getCheckpointId() == id))
             .toList();
     if (!expiredIds.isEmpty()) {
       writer.proposeCommand(

@@ -38,7 +38,11 @@ public final class DeltaRecorder {
       InputStream blocks,
       int[] sizesBytes,
       Consumer<InputStream> applier) {
-    if (checkpointId <= releasedCheckpointId || SpillFile.isMemoryShort() || !isAscending(groups)) {
+    boolean isMemoryShort = SpillFile.isMemoryShort();
+    if (isMemoryShort) {
+      discardRuns();
+    }
+    if (checkpointId <= releasedCheckpointId || isMemoryShort || !isAscending(groups)) {
       applier.accept(blocks);
       Arrays.stream(copies).forEach(copy -> copy.restartAt(checkpointId));
       return;
@@ -62,7 +66,11 @@ public final class DeltaRecorder {
     run.release();
   }
 
-  private synchronized void addRun(BlockRun run) {
+  private synchronized void discardRuns() {
+ history.discardUpTo(Long.MAX_VALUE);
+ }
+
+ private synchronized void addRun(BlockRun run) {
     history.addRun(run);
     history.enforceLimit(MAX_SIZE_BYTES, _ -> {});
   }

@@ -44,7 +44,7 @@ class CheckpointLogScenarioTest extends SimulationScenario {
     runForSeconds(25);
 
     assertThat(computeLongestGap()).isLessThan(Duration.ofMillis(1200));
-    assertThat(savedNanosById.size()).isBetween(23, 28);
+    assertThat(savedNanosById.size()).isBetween(25, 30);
     assertThat(cluster.getEventCount("snapshot_completed") - snapshotCount).isEqualTo(2);
     assertNoRollback();
     driver.verifyFinalState();
@@ -159,13 +159,13 @@ class CheckpointLogScenarioTest extends SimulationScenario {
     List<CompletedCheckpoint> retained = cluster.getMetadata().getCheckpointsList();
     assertThat(retained.stream().filter(MetadataQueries::hasSnapshot)).hasSize(2);
     assertThat(retained.getFirst()).matches(MetadataQueries::hasSnapshot);
-    assertThat(retained.size()).isBetween(11, 17);
+    assertThat(retained.size()).isBetween(11, 18);
     assertThat(
             cluster.getStore().getObjectNames().stream().filter(name -> name.endsWith(".manifest")))
         .hasSameSizeAs(retained);
     // The oldest retained entry still needs the log before it.
     assertThat(cluster.getStore().getObjectNames().stream().filter(name -> name.endsWith(".log")))
-        .hasSizeLessThanOrEqualTo(3 * (retained.size() + 11));
+        .hasSizeLessThanOrEqualTo(3 * (retained.size() + 12));
   }
 
   @Test
@@ -278,11 +278,11 @@ class CheckpointLogScenarioTest extends SimulationScenario {
     runForSeconds(seconds);
 
     assertThat(computeLongestGap()).isLessThan(Duration.ofMillis(1500));
-    // Retention later deletes each object with one more request.
+    // One more entry precedes each snapshot.
     assertThat(
             writtenNames.stream()
                 .filter(name -> name.endsWith(".log") || name.endsWith(".manifest")))
-        .hasSizeBetween(2 * seconds, (seconds + 1) * MAX_WRITES_PER_SECOND / 2);
+        .hasSizeBetween(2 * seconds, (seconds + 2) * MAX_WRITES_PER_SECOND / 2);
   }
 
   private void startRecording(int workerCount, Map<String, String> settings) {
