@@ -36,8 +36,8 @@ public final class BlockChains {
   /**
    * Returns the state blocks of {@code base} that are still needed, followed by {@code newObjects}.
    *
-   * @param deltaBaseId the checkpoint to which the new deltas apply. Each replaces the blocks of its
-   *     key group in later entries of the checkpoint log
+   * @param deltaBaseId the checkpoint to which the new deltas apply. Each replaces the blocks of
+   *     its key group in later entries of the checkpoint log
    * @param stages those of the job. A stage that an upgrade has removed needs none of its blocks
    */
   public static List<CheckpointObject> appendObjects(
@@ -56,7 +56,9 @@ public final class BlockChains {
       CheckpointObject remaining =
           removeBlocks(
               retainStages(removeOutput(object), stages),
-              object.getCheckpointId() > deltaBaseId && ObjectNames.isLogObject(object.getName()) ? writtenByStage : selfContainedByStage);
+              object.getCheckpointId() > deltaBaseId && ObjectNames.isLogObject(object.getName())
+                  ? writtenByStage
+                  : selfContainedByStage);
       if (remaining.getStagesCount() > 0) {
         objects.add(remaining);
       }

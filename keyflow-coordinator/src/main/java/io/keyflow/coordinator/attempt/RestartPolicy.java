@@ -68,7 +68,7 @@ final class RestartPolicy {
     ClusterMetadata metadata = context.getMetadata();
     if (failure.isEmpty()
         && MetadataQueries.isServing(metadata)
-        && MetadataQueries.getDurableCheckpoint(metadata).getAttempt()
+        && MetadataQueries.getLatestSnapshot(metadata).getAttempt()
             == context.getAttemptNumber().value()) {
       channelFailureCount = 0;
       otherFailureCount = 0;

@@ -307,7 +307,8 @@ public final class CheckpointController implements LeaderComponent {
       proposeAllocation(
           AllocateCheckpoint.newBuilder()
               .setLogged(isLogged)
-              .setStartsSnapshot(isLogged && isSnapshotDue && (isUrgent || !schedule.shouldSaveBeforeSnapshot())));
+              .setStartsSnapshot(
+                  isLogged && isSnapshotDue && (isUrgent || !schedule.shouldSaveBeforeSnapshot())));
     }
   }
 

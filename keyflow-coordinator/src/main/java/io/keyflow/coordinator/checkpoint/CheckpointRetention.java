@@ -117,7 +117,10 @@ public final class CheckpointRetention implements LeaderComponent {
     List<Long> expiredIds =
         listExpiredCheckpoints(metadata).stream()
             .map(CompletedCheckpoint::getCheckpointId)
-.filter(id -> checkpointsByPinId.values().stream().noneMatch(pinned -> pinned.getCheckpointId() == id))
+            .filter(
+                id ->
+                    checkpointsByPinId.values().stream()
+                        .noneMatch(pinned -> pinned.getCheckpointId() == id))
             .toList();
     if (!expiredIds.isEmpty()) {
       writer.proposeCommand(

@@ -140,7 +140,7 @@ public final class SplitDiscovery implements LeaderComponent {
   public void advance() {
     ClusterMetadata metadata = context.getMetadata();
     CheckpointId checkpointId = MetadataQueries.getDurableCheckpointId(metadata);
-    if (!checkpointId.equals(reportedCheckpointId)
+    if (needsDiscoveryAfter(checkpointId)
         || (discovery != null && mayHaveMoved(discovery))
         || context.getLoop().hasReached(nextDiscoveryNanos)) {
       boolean isStoreOwner = context.isStoreOwner();
@@ -224,6 +224,17 @@ public final class SplitDiscovery implements LeaderComponent {
   @Override
   public void close() {
     context.getEnvironment().getBlockingExecutor().execute(enumerator::close);
+  }
+
+  /** Listing the splits after each entry of the log would be too costly for the source. */
+  private boolean needsDiscoveryAfter(CheckpointId durableId) {
+    ClusterMetadata metadata = context.getMetadata();
+    return !durableId.equals(reportedCheckpointId)
+        && (hasRequestedCheckpoint
+            || !missingIds.isEmpty()
+            || !hasWorkers(metadata)
+            || MetadataQueries.getLatestSnapshotId(metadata).value()
+                > reportedCheckpointId.value());
   }
 
   /** Only a later checkpoint can show that a missing split was read to its end. */

@@ -67,10 +67,10 @@ public final class DeltaRecorder {
   }
 
   private synchronized void discardRuns() {
- history.discardUpTo(Long.MAX_VALUE);
- }
+    history.discardUpTo(Long.MAX_VALUE);
+  }
 
- private synchronized void addRun(BlockRun run) {
+  private synchronized void addRun(BlockRun run) {
     history.addRun(run);
     history.enforceLimit(MAX_SIZE_BYTES, _ -> {});
   }

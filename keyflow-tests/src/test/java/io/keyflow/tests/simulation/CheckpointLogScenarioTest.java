@@ -255,6 +255,7 @@ class CheckpointLogScenarioTest extends SimulationScenario {
   }
 
   @Test
+  @Tag("long")
   void limitsTheWritesOfFortyWorkers() {
     startRecording(40, Map.of());
 

@@ -1,0 +1,29 @@
+# The checkpoint log
+
+## Problem
+
+In 0.2.1 the store had a checkpoint every 10 s. A fallback replayed up to 13 s of input, exactly-once output waited as long, and a restore without the Raft log could repeat output.
+Setting `checkpoint.interval` to 1 s was no solution: 1,000 workers would write 1,000 objects a second, and a manifest of several megabytes.
+
+## Decision
+
+**An entry is an ordinary durable checkpoint.** It has the same pending ID, manifest and Raft command, and only deltas and output as its blocks. So fallbacks, savepoints, `inspect`, the publisher,
+rejected records and the deletion of objects needed no second kind of saved state. The snapshot became the special case: it is taken at an entry's barrier, uploads in the background, and only replaces blocks.
+
+| Question | Chosen | Rejected |
+|---|---|---|
+| Manifest | Lists the entry's objects and names its parent. One function resolves the chain for every reader | A whole manifest per entry: megabytes a second at 1,000 workers |
+| Objects | Up to 15 writers each merge their senders' parts into one object with one index | Concatenated parts: 1,000 objects in each manifest, and 2,000 reads per entry in a restore. A streamed merge with credit: a second flow control protocol |
+| A late writer | The leader aborts the entry. The next one has its changes too, and another writer | Senders that retry with another writer: the leader would have to select among objects that contain the same part |
+| Snapshot | Beside the log | A blocking durable checkpoint between entries: output stalled for its 3 s of upload |
+| Promotion and handoff | A copy keeps the deltas that are not saved yet, and its new owner continues the chain | New bases: the first entry after a loss would have the whole state of the lost machine |
+| A slow store | One entry at a time. Key groups track their changes since the last saved barrier anyway, so merging needs no queue | A queue of entries, which grows with the outage |
+
+A part above 8 MiB bypasses the writers. It then is worth its own request, and a writer's memory stays bounded. Entries with such parts can exceed the 32 writes a second.
+
+## What failed
+
+- The leader first logged the acknowledgements of writers only. `keyflow check` needs each worker's.
+- Workers first reported unsaved output at once, so that an idle job resumes its log. Those reports changed the timing of a restart. Now they are sent only while the log pauses.
+- A snapshot's barrier waits for the workers to serialize their key groups, which delayed the entry at that barrier and its output. Now an entry precedes it.
+- Split discovery and the reset of the restart delay both followed each durable checkpoint. Ten times as many listings are a cost for the source, and a job that fails after a few seconds would have restarted without backoff. Both follow snapshots now.
