@@ -25,6 +25,7 @@ public final class ChaosEnvironment implements NodeCustomizer, Closeable {
     NAMESPACES("Linux user namespaces, iproute2 and the default checkpoint store"),
     BACKUPS("checkpoint.backups, Linux user namespaces, iproute2 and the default checkpoint store"),
     FILE_STORE("the default checkpoint store"),
+    FIVE_COORDINATORS("--coordinators 5"),
     FAKETIME("--faketime-library"),
     S3("--set s3.endpoint=http://...");
 
@@ -50,13 +51,18 @@ public final class ChaosEnvironment implements NodeCustomizer, Closeable {
 
   private final boolean usesFileStore;
   private final boolean hasBackups;
+  private final int coordinatorCount;
   private final @Nullable VirtualNetwork network;
   private final @Nullable WallClocks clocks;
   private final @Nullable S3FaultProxy s3Proxy;
 
   public ChaosEnvironment(
-      Path directory, Map<String, String> settings, @Nullable Path faketimeLibrary)
+      Path directory,
+      Map<String, String> settings,
+      int coordinatorCount,
+      @Nullable Path faketimeLibrary)
       throws IOException {
+    this.coordinatorCount = coordinatorCount;
     hasBackups = KeyflowConfig.load(settings, Map.of()).checkpoint().backups();
     usesFileStore = !settings.containsKey("checkpoint.uri");
     network = NetworkNamespaces.isInside() ? new VirtualNetwork() : null;
@@ -72,6 +78,7 @@ public final class ChaosEnvironment implements NodeCustomizer, Closeable {
       case NAMESPACES -> network != null;
       case BACKUPS -> hasBackups && network != null;
       case FILE_STORE -> usesFileStore;
+      case FIVE_COORDINATORS -> coordinatorCount == 5;
       case FAKETIME -> clocks != null;
       case S3 -> s3Proxy != null;
     };

@@ -130,7 +130,18 @@ public enum ChaosFault {
   MEMORY_LIMIT,
   /** Kafka is killed or paused, and stays so until the job has recovered from a killed worker. */
   KILL_WORKER_WITHOUT_KAFKA,
-  KILL_WORKER_UNDER_BACKLOG;
+  KILL_WORKER_UNDER_BACKLOG,
+  /** One of five coordinators is down, and another restarts with an old disk. */
+  RESTART_SECOND_COORDINATOR(Requirement.FIVE_COORDINATORS),
+  /** A coordinator at a new address replaces a follower; likewise the next one. */
+  REPLACE_FOLLOWER,
+  REPLACE_LEADER,
+  /** From three coordinators to five and back, or from five to three and back. */
+  RESIZE_COORDINATORS,
+  /** A member restarts with an old disk as soon as the leader logs a phase of a replacement. */
+  OLD_DISK_DURING_CHANGE,
+  /** A replaced coordinator runs again, with its disk from before the removal. */
+  RETURN_REMOVED_COORDINATOR;
 
   private final Requirement requirement;
 
@@ -182,6 +193,12 @@ public enum ChaosFault {
           OVERSIZED_RECORD,
           IDLE_CONNECTIONS,
           REFUSED_OUTPUT,
+          RESTART_SECOND_COORDINATOR,
+          REPLACE_FOLLOWER,
+          REPLACE_LEADER,
+          RESIZE_COORDINATORS,
+          OLD_DISK_DURING_CHANGE,
+          RETURN_REMOVED_COORDINATOR,
           MEMORY_LIMIT ->
           AvailabilityLimit.NO_KEY;
       case FAIL_KEYED_FUNCTION,
@@ -216,6 +233,19 @@ public enum ChaosFault {
           AvailabilityLimit.ONE_RECOVERY;
       case STALE_GRANTORS, PAUSE_ALL_WORKERS, KILL_ALL, STALE_MAJORITY, CORRUPT_SNAPSHOT ->
           AvailabilityLimit.UNTIL_REPAIRED;
+    };
+  }
+
+  /** Returns whether this fault adds and removes coordinators. */
+  public boolean changesMembers() {
+    return switch (this) {
+      case REPLACE_FOLLOWER,
+          REPLACE_LEADER,
+          RESIZE_COORDINATORS,
+          OLD_DISK_DURING_CHANGE,
+          RETURN_REMOVED_COORDINATOR ->
+          true;
+      default -> false;
     };
   }
 

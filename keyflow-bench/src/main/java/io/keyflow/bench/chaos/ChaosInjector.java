@@ -1,26 +1,19 @@
 package io.keyflow.bench.chaos;
 
 import io.keyflow.bench.chaos.ChaosJob.Action;
-import io.keyflow.bench.cluster.AdminView;
 import io.keyflow.bench.cluster.TestCluster;
 import io.keyflow.bench.fault.FaultInjector;
-import io.keyflow.bench.load.LoadClock;
 import io.keyflow.cli.CommandException;
 import io.keyflow.cli.local.NodeRole;
 import io.keyflow.coordinator.status.ClusterStatus;
 import io.keyflow.coordinator.status.RecoveryTimeline;
 import io.keyflow.coordinator.status.WaitReason;
-import io.keyflow.runtime.events.FileEventLog;
 import io.keyflow.server.config.KeyflowConfig;
 import java.io.IOException;
-import java.io.InputStream;
-import java.nio.charset.StandardCharsets;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.locks.LockSupport;
 import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
 
@@ -28,7 +21,6 @@ import java.util.stream.Stream;
  * Injects the faults of one {@link ChaosStep}, and undoes them together. Confined to one thread.
  */
 final class ChaosInjector {
-  private static final long EVENT_POLL_NANOS = 200_000;
   private static final Duration SHORT_PAUSE_DURATION = Duration.ofMillis(500);
   private static final List<Duration> CLOCK_OFFSETS =
       List.of(Duration.ofSeconds(30), Duration.ofHours(2), Duration.ofDays(60));
@@ -39,6 +31,7 @@ final class ChaosInjector {
   private final FaultInjector injector;
   private final JobFaults jobFaults;
   private final MachineFaults machineFaults;
+  private final MemberFaults memberFaults;
   private final ClockStopper clockStopper = new ClockStopper();
   private final List<String> workers;
   private final List<String> coordinators;
@@ -54,6 +47,7 @@ final class ChaosInjector {
     this.random = random;
     injector = new FaultInjector(cluster, random);
     machineFaults = new MachineFaults(cluster, environment, injector);
+    memberFaults = new MemberFaults(cluster, injector, random);
     jobFaults = new JobFaults(cluster, commands, injector);
     workers = cluster.getNodeNames(NodeRole.WORKER);
     coordinators = cluster.getNodeNames(NodeRole.COORDINATOR);
@@ -111,6 +105,13 @@ final class ChaosInjector {
       case CORRUPT_COORDINATOR_DISK -> corruptDisk(selectElement(coordinators));
       case FULL_COORDINATOR_DISK -> fillCoordinatorDisk(selectElement(coordinators));
       case STALE_MAJORITY -> leaveStaleMajority(leader);
+      case REPLACE_FOLLOWER ->
+          memberFaults.replaceCoordinator(selectElement(listFollowers(leader)));
+      case REPLACE_LEADER -> memberFaults.replaceCoordinator(leader);
+      case RESIZE_COORDINATORS -> memberFaults.resizeCoordinators();
+      case OLD_DISK_DURING_CHANGE -> memberFaults.restartCoordinatorDuringChange();
+      case RETURN_REMOVED_COORDINATOR -> memberFaults.restartRemovedCoordinator();
+      case RESTART_SECOND_COORDINATOR -> memberFaults.restartBesideLostCoordinator();
       case KILL_ALL -> allNodes.forEach(injector::killNode);
       case ISOLATE_WORKER -> partitionNode(injector.selectWorker(), allNodes);
       case ISOLATE_LEADER -> partitionNode(leader, allNodes);
@@ -334,40 +335,13 @@ final class ChaosInjector {
     }
   }
 
-  /** Runs {@code cause}, and returns as soon as the leader has logged that many further events. */
   private void waitForLeaderEvent(String type, int occurrenceCount, Runnable cause)
       throws IOException {
-    String leader = injector.getLeader();
-    Path logFile = getDataDirectory(leader).resolve(FileEventLog.FILE_NAME);
-    long deadlineMillis = LoadClock.getMillis() + AdminView.WAIT_TIMEOUT.toMillis();
-    try (InputStream log = Files.newInputStream(logFile)) {
-      log.skipNBytes(Files.size(logFile));
-      cause.run();
-      for (long remainingCount = occurrenceCount; remainingCount > 0; ) {
-        if (LoadClock.getMillis() > deadlineMillis) {
-          throw new CommandException(
-              "The leader %s logged no %s within %d s."
-                  .formatted(leader, type, AdminView.WAIT_TIMEOUT.toSeconds()));
-        }
-        LockSupport.parkNanos(EVENT_POLL_NANOS);
-        remainingCount -=
-            new String(log.readAllBytes(), StandardCharsets.UTF_8)
-                .lines()
-                .filter(line -> line.contains(type))
-                .count();
-      }
-    }
-  }
-
-  private Map<Path, byte[]> copyDisk(String coordinator) throws IOException {
-    cluster.getProcesses().sendSignal(coordinator, "STOP");
-    Map<Path, byte[]> oldFiles = DiskFaults.readFiles(getDataDirectory(coordinator));
-    cluster.getProcesses().sendSignal(coordinator, "CONT");
-    return oldFiles;
+    new LeaderEvents(cluster, injector.getLeader()).waitForEvent(type, occurrenceCount, cause);
   }
 
   private void restoreOldDisk(String coordinator) throws IOException {
-    Map<Path, byte[]> oldFiles = copyDisk(coordinator);
+    Map<Path, byte[]> oldFiles = DiskFaults.copyDisk(cluster, coordinator);
     cluster.getAdmin().waitForNewCheckpoint();
     replaceDisk(coordinator, oldFiles);
   }
@@ -379,7 +353,7 @@ final class ChaosInjector {
 
   private void leaveStaleMajority(String leader) throws IOException {
     List<String> followers = listFollowers(leader);
-    Map<Path, byte[]> oldFiles = copyDisk(followers.getLast());
+    Map<Path, byte[]> oldFiles = DiskFaults.copyDisk(cluster, followers.getLast());
     cluster.killNode(followers.getFirst());
     cluster.getAdmin().waitForNewCheckpoint();
     injector.killNode(leader);
@@ -392,7 +366,7 @@ final class ChaosInjector {
   private void leaveStaleGrantors(String worker, String leader) throws IOException {
     String staleFollower = listFollowers(leader).getFirst();
     String restartedFollower = listFollowers(leader).getLast();
-    Map<Path, byte[]> oldFiles = copyDisk(restartedFollower);
+    Map<Path, byte[]> oldFiles = DiskFaults.copyDisk(cluster, restartedFollower);
     List<String> otherNodes =
         allNodes.stream()
             .filter(node -> !List.of(worker, staleFollower, restartedFollower).contains(node))

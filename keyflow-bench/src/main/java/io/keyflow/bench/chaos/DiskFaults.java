@@ -4,6 +4,7 @@ import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
 
 import io.keyflow.bench.cluster.RunDirectory;
+import io.keyflow.bench.cluster.TestCluster;
 import io.keyflow.cli.local.LocalNode;
 import io.keyflow.cli.local.NodeProcesses;
 import io.keyflow.runtime.events.FileEventLog;
@@ -142,5 +143,14 @@ final class DiskFaults {
 
   private static boolean isEventLog(Path file) {
     return String.valueOf(file.getFileName()).startsWith(FileEventLog.FILE_NAME);
+  }
+
+  /** Pauses a coordinator while it reads the files of its data directory. */
+  static Map<Path, byte[]> copyDisk(TestCluster cluster, String coordinator) throws IOException {
+    cluster.getProcesses().sendSignal(coordinator, "STOP");
+    Map<Path, byte[]> files =
+        readFiles(Path.of(cluster.getProcesses().getNode(coordinator).dataDirectory()));
+    cluster.getProcesses().sendSignal(coordinator, "CONT");
+    return files;
   }
 }

@@ -33,7 +33,7 @@ public final class TestCluster implements AutoCloseable {
   /** The name of the broker's node. */
   public static final String KAFKA_NODE = "kafka";
 
-  private static final int COORDINATOR_COUNT = 3;
+  public static final int DEFAULT_COORDINATOR_COUNT = 3;
 
   private final RunDirectory directory;
   private final LocalCluster processes;
@@ -46,6 +46,24 @@ public final class TestCluster implements AutoCloseable {
     admin = new AdminView(processes.getAdminClient());
   }
 
+  /** Starts a cluster with {@link #DEFAULT_COORDINATOR_COUNT} coordinators. */
+  public static TestCluster startCluster(
+      RunDirectory directory,
+      int workerCount,
+      int basePort,
+      int partitionCount,
+      Map<String, String> settings,
+      NodeCustomizer customizer) {
+    return startCluster(
+        directory,
+        workerCount,
+        DEFAULT_COORDINATOR_COUNT,
+        basePort,
+        partitionCount,
+        settings,
+        customizer);
+  }
+
   /**
    * Returns when every key group is served. Closing the cluster also closes {@code directory}. A
    * {@code basePort} of 0 selects free ports.
@@ -53,6 +71,7 @@ public final class TestCluster implements AutoCloseable {
   public static TestCluster startCluster(
       RunDirectory directory,
       int workerCount,
+      int coordinatorCount,
       int basePort,
       int partitionCount,
       Map<String, String> settings,
@@ -63,7 +82,7 @@ public final class TestCluster implements AutoCloseable {
         new LocalClusterOptions(
             directory.getPath(),
             workerCount,
-            COORDINATOR_COUNT,
+            coordinatorCount,
             basePort,
             partitionCount,
             allSettings,
@@ -152,6 +171,14 @@ public final class TestCluster implements AutoCloseable {
     if (!isClosed) {
       processes.replaceWorker(nodeName);
     }
+  }
+
+  /** Starts a coordinator that waits to be added to the others, and returns its name. */
+  public synchronized String startCoordinator() {
+    if (isClosed) {
+      throw new CommandException("The cluster has been closed.");
+    }
+    return processes.startCoordinator().name();
   }
 
   public CheckpointConfig getCheckpointConfig() {

@@ -2,6 +2,7 @@ package io.keyflow.bench.command;
 
 import io.keyflow.bench.StepLog;
 import io.keyflow.bench.chaos.ChaosEnvironment;
+import io.keyflow.bench.chaos.ChaosEnvironment.Requirement;
 import io.keyflow.bench.chaos.ChaosFault;
 import io.keyflow.bench.chaos.ChaosRun;
 import io.keyflow.bench.chaos.ChaosStep;
@@ -25,6 +26,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -49,7 +51,8 @@ public final class ChaosCommand implements Subcommand {
       names = "--faults",
       split = ",",
       paramLabel = "KIND",
-      description = "Default: all that this machine supports of ${COMPLETION-CANDIDATES}.")
+      description =
+          "Default: all that this machine supports of ${COMPLETION-CANDIDATES}. Changes of the coordinators are a default only with --coordinators 5.")
   private List<ChaosFault> requestedKinds = new ArrayList<>();
 
   @Option(
@@ -80,7 +83,11 @@ public final class ChaosCommand implements Subcommand {
     StepLog.printStep("Seed %d", workload.seed());
     try (RunDirectory directory = clusterOptions.createDirectory();
         var environment =
-            new ChaosEnvironment(directory.getPath(), clusterOptions.settings, faketimeLibrary)) {
+            new ChaosEnvironment(
+                directory.getPath(),
+                clusterOptions.settings,
+                clusterOptions.coordinatorCount,
+                faketimeLibrary)) {
       List<ChaosStep> schedule =
           ChaosStep.createSchedule(workload.seed(), selectKinds(environment), faultCount);
       Violations.Summary violations = runSchedule(schedule, workload, directory, environment);
@@ -142,8 +149,12 @@ public final class ChaosCommand implements Subcommand {
 
   private List<ChaosFault> selectKinds(ChaosEnvironment environment) {
     List<ChaosFault> kinds = new ArrayList<>();
-    for (ChaosFault kind :
-        requestedKinds.isEmpty() ? List.of(ChaosFault.values()) : requestedKinds) {
+    boolean changesMembers = environment.satisfiesRequirement(Requirement.FIVE_COORDINATORS);
+    List<ChaosFault> defaultKinds =
+        Stream.of(ChaosFault.values())
+            .filter(kind -> changesMembers || !kind.changesMembers())
+            .toList();
+    for (ChaosFault kind : requestedKinds.isEmpty() ? defaultKinds : requestedKinds) {
       if (environment.satisfiesRequirement(kind.getRequirement())) {
         kinds.add(kind);
       } else if (requestedKinds.isEmpty()) {

@@ -6,6 +6,7 @@ import io.keyflow.bench.StepLog;
 import io.keyflow.bench.cluster.RunDirectory;
 import io.keyflow.bench.cluster.TestCluster;
 import io.keyflow.cli.local.NodeCustomizer;
+import io.keyflow.runtime.config.ConfigException;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.LinkedHashMap;
@@ -27,6 +28,9 @@ final class TestClusterOptions {
       paramLabel = "N",
       description = "Overrides the profile's worker count.")
   @Nullable Integer workerCount;
+
+  @Option(names = "--coordinators", paramLabel = "N", description = "3 or 5. Default: 3.")
+  int coordinatorCount = TestCluster.DEFAULT_COORDINATOR_COUNT;
 
   @Option(
       names = "--partitions",
@@ -61,9 +65,21 @@ final class TestClusterOptions {
 
   TestCluster startCluster(RunDirectory runDirectory, Profile profile, NodeCustomizer customizer) {
     int count = getWorkerCount(profile);
+    ConfigException.checkSetting(
+        coordinatorCount == 3 || coordinatorCount == 5,
+        "--coordinators",
+        coordinatorCount,
+        "3 or 5");
     StepLog.printStep(
-        "Starting Kafka, 3 coordinators and %d workers in %s", count, runDirectory.getPath());
+        "Starting Kafka, %d coordinators and %d workers in %s",
+        coordinatorCount, count, runDirectory.getPath());
     return TestCluster.startCluster(
-        runDirectory, count, basePort, getPartitionCount(profile), settings, customizer);
+        runDirectory,
+        count,
+        coordinatorCount,
+        basePort,
+        getPartitionCount(profile),
+        settings,
+        customizer);
   }
 }
