@@ -1,9 +1,9 @@
 package io.keyflow.bench.chaos;
 
 import io.keyflow.bench.cluster.AdminView;
-import io.keyflow.cli.admin.MemberCommands;
 import io.keyflow.bench.cluster.TestCluster;
 import io.keyflow.bench.fault.FaultInjector;
+import io.keyflow.cli.admin.MemberCommands;
 import io.keyflow.cli.local.NodeRole;
 import io.keyflow.protocol.CoordinatorConfigurations;
 import java.io.IOException;
@@ -30,7 +30,9 @@ final class MemberFaults {
     this.cluster = cluster;
     this.injector = injector;
     this.random = random;
-    this.commands = new MemberCommands(cluster.getProcesses().getAdminClient(), AdminView.WAIT_TIMEOUT, _ -> {});
+    this.commands =
+        new MemberCommands(
+            cluster.getProcesses().getAdminClient(), AdminView.WAIT_TIMEOUT, _ -> {});
     this.members = new ArrayList<>(cluster.getNodeNames(NodeRole.COORDINATOR));
   }
 

@@ -43,7 +43,9 @@ class CoordinatorDiscoveryIT {
       await()
           .atMost(CounterCluster.TIMEOUT)
           .untilAsserted(
-              () -> runThrough(worker, "coordinators", "add", successor.respAddress()).assertSuccess());
+              () ->
+                  runThrough(worker, "coordinators", "add", successor.respAddress())
+                      .assertSuccess());
       runThrough(worker, "coordinators", "remove", original.respAddress()).assertSuccess();
       processes.forgetNode(original.name());
       assertThat(runThrough(worker, "coordinators", "list").assertSuccess())
