@@ -42,6 +42,12 @@ public interface HeldEvents {
   /** Returns when {@link #applyNextItem} has work, or {@code Long.MAX_VALUE}. */
   long getNextDueNanos();
 
+  /**
+   * Returns a processing time after which no held key has begun to fail, or {@code Long.MIN_VALUE}
+   * if none is held.
+   */
+  long getLatestFirstFailureMillis();
+
   /** Returns the greatest watermark that may be forwarded without making held output late. */
   long getWatermarkLimit();
 

@@ -55,6 +55,7 @@ public final class HeldKeys<O> implements HeldEvents {
   private final FailureBurst burst = new FailureBurst();
   private final List<String> abandonedItemIds = new ArrayList<>();
   private List<String> returnedItemIds = List.of();
+  private long latestFirstFailureMillis = Long.MIN_VALUE;
   private boolean areIndexesValid;
   private long nowNanos;
   private @Nullable Call call;
@@ -196,6 +197,12 @@ public final class HeldKeys<O> implements HeldEvents {
   public long getNextDueNanos() {
     rebuildIndexesIfInvalid();
     return Math.min(burst.getNextDueNanos(), schedule.getNextDueNanos());
+  }
+
+  @Override
+  public long getLatestFirstFailureMillis() {
+    rebuildIndexesIfInvalid();
+    return storage.getKeyCount() == 0 ? Long.MIN_VALUE : latestFirstFailureMillis;
   }
 
   @Override
@@ -426,6 +433,7 @@ public final class HeldKeys<O> implements HeldEvents {
     if (header.failureCount == 0) {
       header.id = converter.computeId(key, item);
       header.firstFailureMillis = operator.getProcessingTime();
+      latestFirstFailureMillis = Math.max(latestFirstFailureMillis, header.firstFailureMillis);
       header.failedTimer = item instanceof HeldItem.Timer timer ? timer : null;
       var metadata = new RecordMetadata();
       if (item instanceof HeldItem.Event event) {
@@ -507,11 +515,13 @@ public final class HeldKeys<O> implements HeldEvents {
     schedule.clear();
     burst.clearKeys();
     keysByFailedItemId.clear();
+    latestFirstFailureMillis = Long.MIN_VALUE;
     storage.scanKeys(
         (key, header) -> {
           if (header.failureCount > 0) {
             keysByFailedItemId.put(header.id, key);
           }
+          latestFirstFailureMillis = Math.max(latestFirstFailureMillis, header.firstFailureMillis);
           boolean isDue =
               (areExceptionsDue && header.failureKind == HeldKey.FailureKind.EXCEPTION)
                   || !header.jobFingerprint.equals(jobFingerprint);

@@ -182,6 +182,27 @@ class DataflowTimerRecoveryTest {
     assertThat(describeWaits()).doesNotContain("timers of stage");
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"stalled split", "held key"})
+  void continuesTheDelayInAHandoff(String fault) {
+    long deadline = startJobWithTimers();
+    if (fault.equals("held key")) {
+      isFirstStageFailing = true;
+    } else {
+      cluster.source.stallSplit(1);
+    }
+    appendEvent(1, KEY, "delete", deadline);
+    cluster.startAttempt(cluster.workers);
+    runForSeconds(MAX_DELAY_SECONDS - 10);
+
+    new TestHandoff(cluster, cluster.workers.getLast()).switchOwnership();
+    runForSeconds(5);
+    assertThat(readTimeouts()).containsExactly(1L, 1L);
+
+    runForSeconds(8);
+    assertThat(readTimeouts()).containsExactly(WITH_STATE, WITH_STATE);
+  }
+
   @Test
   void firesTimersOnTimeOnceItHasCaughtUp() {
     long deadline = startJobWithTimers();

@@ -63,7 +63,7 @@ public final class TimeChecker {
   private final Duration maxTimerDelay;
   private final Map<String, KeyHistory> histories = new TreeMap<>();
   private final NavigableSet<Long> attemptStartMillis = new TreeSet<>();
-  private final Set<String> failedKeys = new HashSet<>();
+  private final Map<String, Long> firstFailureMillisByKey = new HashMap<>();
   private final Set<String> coordinatorsWithClockJump = new HashSet<>();
   private final Map<Case, Long> caseCounts = new EnumMap<>(Case.class);
 
@@ -92,7 +92,7 @@ public final class TimeChecker {
 
   /** The event's key may be held from now on, and a later stage's TTL does not wait for it. */
   public void recordFailedCall(InputEvent event) {
-    failedKeys.add(event.key());
+    firstFailureMillisByKey.putIfAbsent(event.key(), events.getWallMillis());
   }
 
   public void recordCoordinatorClockJump(String host) {
@@ -182,7 +182,7 @@ public final class TimeChecker {
       events.checkInvariant(
           event.timeMillis() >= minExpiryMillis
               || mayBeHeldAtSource(event)
-              || failedKeys.contains(event.key()),
+              || firstFailureMillisByKey.containsKey(event.key()),
           () ->
               "K6: the key of %s has expired, although it was written at %d"
                   .formatted(call, history.lastWriteMillis));
@@ -215,7 +215,10 @@ public final class TimeChecker {
     }
     long startMillis = findAttemptStartMillis(call);
     if (mayBeHeldAtSource(event)
-        || call.callMillis() - startMillis >= maxTimerDelay.toMillis() * MIN_CLOCK_RATE_RATIO) {
+        || call.callMillis()
+                - Math.min(
+                    startMillis, firstFailureMillisByKey.getOrDefault(event.key(), startMillis))
+            >= maxTimerDelay.toMillis() * MIN_CLOCK_RATE_RATIO - TOLERANCE_MILLIS) {
       return;
     }
     for (InputEvent later : producer.listEvents(event.key())) {

@@ -355,13 +355,10 @@ final class KeyedEpoch<O> {
         isIdle
             ? Math.min(inputWatermark.timerLimitMillis(), clocks.getTimerLimitMillis())
             : Watermark.NO_TIMER_LIMIT;
-    long nextTimerMillis = operator.getNextProcessingTimerMillis();
     long dueMillis =
         timerGate.computeOutputMillis(
-            nextTimerMillis,
-            heldEvents.getWatermarkLimit() != Long.MAX_VALUE
-                || clocks.getTimerLimitMillis() < clocks.getEventTimeMillis()
-                || (areTimersPaused && nextTimerMillis <= clocks.getProcessingMillis()),
+            operator.getNextProcessingTimerMillis(),
+            hasBlockedCalls(areTimersPaused),
             clock.getElapsedNanos());
     if (!isProgressPending
         && dueMillis == forwardedDueMillis
@@ -403,5 +400,18 @@ final class KeyedEpoch<O> {
     long firedMillis = Math.min(clocks.getEventTimeMillis(), clocks.getTimerLimitMillis());
     return Math.max(
         forwardedWatermarkMillis, Math.min(firedMillis, heldEvents.getWatermarkLimit()));
+  }
+
+  /**
+   * Returns whether later stages' timers wait for calls of this task. They do not for a key that
+   * has failed for long (T1).
+   */
+  private boolean hasBlockedCalls(boolean areTimersPaused) {
+    long nowMillis = clocks.getProcessingMillis();
+    return heldEvents.getLatestFirstFailureMillis()
+            > nowMillis - MILLISECONDS.convert(definition.maxTimerDelay())
+        || heldEvents.getNextDueNanos() <= clock.getElapsedNanos()
+        || clocks.getTimerLimitMillis() < clocks.getEventTimeMillis()
+        || (areTimersPaused && operator.getNextProcessingTimerMillis() <= nowMillis);
   }
 }

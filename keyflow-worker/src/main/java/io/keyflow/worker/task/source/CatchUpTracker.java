@@ -57,10 +57,10 @@ final class CatchUpTracker {
       List<SplitState> states,
       Clock clock,
       Duration unconfirmedLag,
-      Duration maxTimerDelay) {
+      SplitStalls stalls) {
     this.clock = clock;
     long startNanos = clock.getElapsedNanos();
-    stalls = new SplitStalls(states.size(), maxTimerDelay, startNanos);
+    this.stalls = stalls;
     for (int index = 0; index < states.size(); index++) {
       SplitPosition position = positions.get(index);
       long initialNanos = startNanos - unconfirmedLag.toNanos();
@@ -154,10 +154,6 @@ final class CatchUpTracker {
     }
   }
 
-  SplitStalls getStalls() {
-    return stalls;
-  }
-
   /** Returns the task's {@link Progress#dueMillis}. */
   long computeDueMillis() {
     long timeNanos = stalls.computeReadUpToNanos(clock.getElapsedNanos());
@@ -207,6 +203,7 @@ final class CatchUpTracker {
       if (split.hasReachedCatchUpOffset()) {
         position.clearCatchUpOffset().clearCatchUpFingerprint();
       }
+      position.setStalledMillis(stalls.computeStalledMillis(positions.size(), nowNanos));
       positions.add(position.build());
     }
     return positions;

@@ -66,6 +66,7 @@ final class SourceEpoch<T> {
   private final @Nullable PollSchedule pollSchedule;
   private final RetainedBatches retainedBatches;
   private final CatchUpTracker catchUp;
+  private final SplitStalls stalls;
   private final SplitFailures splitFailures;
 
   /** One task of a source with event time or before a TTL does, or all if it has no split. */
@@ -146,6 +147,12 @@ final class SourceEpoch<T> {
                   newInputBytes += readsNewInput ? batch.getSizeBytes() : 0;
                 }));
     activeSplitCount = splits.size();
+    stalls =
+        new SplitStalls(
+            positions,
+            epoch.isRecovery(),
+            definition.config().maxTimerDelay(),
+            clock.getElapsedNanos());
     catchUp =
         new CatchUpTracker(
             positions,
@@ -154,7 +161,7 @@ final class SourceEpoch<T> {
             epoch.isRecovery()
                 ? definition.config().catchUpLag().plusNanos(SplitLag.END_VALIDITY_NANOS)
                 : Duration.ZERO,
-            definition.config().maxTimerDelay());
+            stalls);
     eventTime = computeEventTime();
     // Before the reader is used, so that an unreachable source cannot delay the catch-up marker.
     writeProgress();
@@ -166,7 +173,7 @@ final class SourceEpoch<T> {
    */
   void reportStalls() {
     long nowNanos = clock.getElapsedNanos();
-    catchUp.getStalls().beginStep(nowNanos);
+    stalls.beginStep(nowNanos);
     if (nowNanos - lastProgressNanos >= MAX_PROGRESS_INTERVAL_NANOS) {
       writeProgress();
       output.flush();
@@ -175,11 +182,9 @@ final class SourceEpoch<T> {
 
   /** Follows each step that has not failed. */
   void recordBackpressure() {
-    catchUp
-        .getStalls()
-        .endStep(
-            !output.hasCredit() || output.getPauseRequest().includesRequest(PauseRequest.RETRIES),
-            clock.getElapsedNanos());
+    stalls.endStep(
+        !output.hasCredit() || output.getPauseRequest().includesRequest(PauseRequest.RETRIES),
+        clock.getElapsedNanos());
   }
 
   /** Reads one batch, and returns the result of {@link Tasklet#runStep}. */

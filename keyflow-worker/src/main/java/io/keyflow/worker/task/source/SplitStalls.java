@@ -1,10 +1,13 @@
 package io.keyflow.worker.task.source;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
+import io.keyflow.protocol.manifest.SplitPosition;
 import io.keyflow.worker.shuffle.Progress;
 import java.time.Duration;
 import java.util.Arrays;
+import java.util.List;
 
 /**
  * Selects the splits of one source task for which processing-time timers wait in an epoch (T1). A
@@ -21,20 +24,35 @@ final class SplitStalls {
    */
   private static final long MIN_EXCLUDED_WAIT_NANOS = 1_000_000_000;
 
+  private static final long MIN_STORED_STALL_NANOS = 1_000_000_000;
   private static final long NO_WAIT = Long.MAX_VALUE;
 
   private final long maxDelayNanos;
   private final long[] offsets;
   private final long[] readUpToNanos;
   private final long[] advanceNanos;
+
+  /** The stalls that a handoff has passed on, until each split advances. */
+  private final long[] inheritedNanos;
+
   private long backlogAdvanceNanos;
 
   /** The time from which the present wait for later tasks is excluded. */
   private long exclusionStartNanos = NO_WAIT;
 
-  SplitStalls(int splitCount, Duration maxDelay, long nowNanos) {
+  /**
+   * After a recovery, every split is awaited again, because input may have arrived during the
+   * outage.
+   */
+  SplitStalls(List<SplitPosition> positions, boolean isRecovery, Duration maxDelay, long nowNanos) {
+    int splitCount = positions.size();
     maxDelayNanos = NANOSECONDS.convert(maxDelay);
-    offsets = new long[splitCount];
+    offsets = positions.stream().mapToLong(SplitPosition::getNextOffset).toArray();
+    inheritedNanos =
+        positions.stream()
+            .mapToLong(
+                position -> isRecovery ? 0 : MILLISECONDS.toNanos(position.getStalledMillis()))
+            .toArray();
     readUpToNanos = new long[splitCount];
     advanceNanos = new long[splitCount];
     Arrays.fill(readUpToNanos, Progress.UNKNOWN_TIME);
@@ -54,6 +72,7 @@ final class SplitStalls {
     boolean hasReadRecords = hasKnownEnd && offset != offsets[index];
     if (hasReadRecords || timeNanos > readUpToNanos[index]) {
       advanceNanos[index] = nowNanos;
+      inheritedNanos[index] = 0;
     }
     if (hasReadRecords && readUpToNanos[index] == Progress.UNKNOWN_TIME) {
       backlogAdvanceNanos = nowNanos;
@@ -85,10 +104,23 @@ final class SplitStalls {
   long computeReadUpToNanos(long nowNanos) {
     long minNanos = Progress.NO_INPUT;
     for (int index = 0; index < offsets.length; index++) {
-      if (nowNanos - Math.max(backlogAdvanceNanos, advanceNanos[index]) < maxDelayNanos) {
+      if (computeStallNanos(index, nowNanos) < maxDelayNanos) {
         minNanos = Math.min(minNanos, readUpToNanos[index]);
       }
     }
     return minNanos;
+  }
+
+  /**
+   * Returns the {@code stalled_millis} of a split's position. It omits the ordinary pauses between
+   * samples.
+   */
+  long computeStalledMillis(int index, long nowNanos) {
+    long stallNanos = computeStallNanos(index, nowNanos);
+    return stallNanos < MIN_STORED_STALL_NANOS ? 0 : NANOSECONDS.toMillis(stallNanos);
+  }
+
+  private long computeStallNanos(int index, long nowNanos) {
+    return inheritedNanos[index] + nowNanos - Math.max(backlogAdvanceNanos, advanceNanos[index]);
   }
 }
