@@ -16,6 +16,9 @@ A source that is bound to a topic of another name is refused too, because Mirror
 
 A recreated topic used to need one option, and now needs `--positions-at earliest`. A test that expects `--skip-missing-input` to continue there, or to be exact on a mirror, assumes the old procedure. So does one that only runs that command: it now finds a standby that waits.
 
+On real processes with two brokers whose offsets differ, after a kill of all nodes under load and with translated offsets, all 14,500 events were in the state and in the mirrored output once. That run took a copy of the store over,
+and had mirrored the whole output and its progress topic. No real MirrorMaker 2 was used.
+
 ## Incomplete files
 
 Keeping the stored position of an omitted partition is exact if that position still verifies. But a file that lost lines by accident would then move only some partitions. Requiring all partitions
@@ -26,11 +29,11 @@ is wrong for the latest checkpoint, whose other offsets are outdated before the 
 A restore decides by offsets whether the job reads a rejected record's input again. On a mirror it cannot. Treating the old topic as lost lists such a record as replayable while the mirror rejects it again, so a replay applies it twice.
 These records become `ambiguous`, and the list of dropped splits notes the copy for later restores. The first version did so only if positions were given. But `--empty`, and state that has read nothing, need none and also read the mirror.
 
-The model test of restores now mirrors its topic at random. It found no lost or repeated event. A held event has no split identity, so it can be listed as ambiguous once for each mirror.
+The model test of restores now mirrors its topic at random. It finds no lost or repeated event, and without that rule 66 of its 71 seeds repeat one. A held event has no split identity, so it can be listed as ambiguous once for each mirror.
 
 ## The plan
 
-`RestoreProcedure` had 935 lines with five copies of the sequence check, claim, publish and import. The decisions are now the pure `RestorePlan` and `ImportPlan`, and one sequence executes them.
+`RestoreProcedure` had 935 lines with five copies of the sequence check, claim, publish and import. The decisions are now the pure `RestorePlan` and `ImportPlan`, and one sequence executes them. The package did not shrink.
 Input is now checked before the state is read, so a refusal no longer waits for a verification of all checksums.
 
 The comparison of rejected records (`SkippedInput`, `KeptRecords`, `RepeatedRejections`) was to be replaced by generations: each restore would mark all later records as ambiguous. That was not done.

@@ -48,6 +48,13 @@ final class PositionResolver {
             time ->
                 resolver.problems.add(
                     "--positions-at is %s, expected a time up to %s".formatted(time, now)));
+    if (RestoreRequest.EARLIEST.equals(request.positionsAt())
+        && request.sources() == null
+        && sources.size() > 1) {
+      resolver.problems.add(
+          "earliest would read all of %s again. Name each source that has only new records with --source"
+              .formatted(new TreeSet<>(sources.keySet())));
+    }
     for (String sourceName : selectSourceNames(request, sources)) {
       Source source = sources.get(sourceName);
       if (source == null) {

@@ -4,10 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 
+import io.keyflow.api.connector.Source;
 import io.keyflow.checkpoint.OutputRecords;
 import io.keyflow.coordinator.rejected.RecordSelection;
 import io.keyflow.protocol.metadata.ClusterMetadata;
 import java.io.IOException;
+import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
@@ -156,6 +158,23 @@ class GivenPositionsTest {
     assertThatIllegalArgumentException()
         .isThrownBy(() -> requestTime("2027-01-09T14:30:00"))
         .withMessageContaining("with its zone");
+  }
+
+  @Test
+  void movesOnlyTheNamedOneOfSeveralSourcesToItsStart() throws IOException {
+    Map<String, Source> sources = Map.of("input", source, "other", source);
+    var named =
+        new RestoreRequest(
+            null, null, false, false, false, null, null, "earliest", List.of("other"));
+
+    assertThat(PositionResolver.resolvePositions(named, sources, Instant.EPOCH).positions())
+        .map(position -> position.getId().getSource())
+        .containsExactly("other", "other");
+    assertThatIOException()
+        .isThrownBy(
+            () ->
+                PositionResolver.resolvePositions(requestTime("earliest"), sources, Instant.EPOCH))
+        .withMessageContaining("--source");
   }
 
   @Test
