@@ -67,6 +67,7 @@ Each bug of 0.2.0 has a file of its own, which the table omits: `bug-NNN-*.md` b
 | | [stragglers](stragglers.md) | Telling a slow worker from a saturated one |
 | | [degraded-machines](degraded-machines.md) | Draining a machine that is short of CPU time |
 | | [quorum-leases](quorum-leases.md) | Leases without the leader, their model and their mutations |
+| | [lease-membership](lease-membership.md) | Leases and discovery while the coordinators change, and the models of that |
 | | [lease-witness](lease-witness.md) | Leases when a virtual machine's clock stops, and the cost of a witness |
 | | [node-identity](node-identity.md) | How a node proves its cluster, store and role |
 | | [redundancy-and-suspicion](redundancy-and-suspicion.md) | Reporting and preserving redundancy |

@@ -9,7 +9,6 @@ import io.keyflow.client.router.QueryListener;
 import io.keyflow.client.router.QueryRouter;
 import io.keyflow.client.router.QueryTransport;
 import io.keyflow.client.router.RouterEnvironment;
-import io.keyflow.routing.CoordinatorAddresses;
 import io.keyflow.routing.Endpoint;
 import io.keyflow.routing.KeyGroupRange;
 import io.keyflow.routing.KeyGroups;
@@ -22,7 +21,6 @@ import java.time.Duration;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.FutureTask;
-import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 
 /** A client sends 200 reads a second to a worker that can answer only 50 at first. */
@@ -78,9 +76,6 @@ class ColdWorkerTest implements QueryTransport, QueryListener {
     events.schedule(
         Duration.ZERO, () -> listener.onTable(new LocationTable("cluster", 1, List.of(owner))));
   }
-
-  @Override
-  public void fetchCoordinators(Endpoint node, Consumer<CoordinatorAddresses> listener) {}
 
   @Override
   public Cancellable subscribeToKey(

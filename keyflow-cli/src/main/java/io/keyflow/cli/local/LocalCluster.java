@@ -4,6 +4,7 @@ import io.keyflow.cli.CommandException;
 import io.keyflow.cli.Installation;
 import io.keyflow.cli.PrivateFiles;
 import io.keyflow.cli.admin.AdminClient;
+import io.keyflow.protocol.CoordinatorConfigurations;
 import io.keyflow.server.ConnectorBindings;
 import io.keyflow.server.LoadedJob;
 import io.keyflow.server.config.ConfigFile;
@@ -256,14 +257,17 @@ public final class LocalCluster implements AutoCloseable {
     return startedNode;
   }
 
-  /** A coordinator that is not one of the {@code initial} members needs the present ones. */
+  /** A coordinator that is not one of the {@code initial} members needs those that run. */
   private String listSeeds(LocalNode coordinator, String initial) {
-    return List.of(initial.split(",")).contains(coordinator.respAddress())
-        ? initial
-        : file.selectNodes(NodeRole.COORDINATOR).stream()
-            .filter(other -> !other.name().equals(coordinator.name()))
+    String running =
+        file.selectNodes(NodeRole.COORDINATOR).reversed().stream()
+            .filter(other -> other.findProcess().isPresent())
+            .limit(CoordinatorConfigurations.MAX_MEMBER_COUNT)
             .map(LocalNode::respAddress)
             .collect(Collectors.joining(","));
+    return running.isEmpty() || List.of(initial.split(",")).contains(coordinator.respAddress())
+        ? initial
+        : running;
   }
 
   /** Closes the cluster after any command that is starting a node has recorded its process. */

@@ -27,7 +27,7 @@ public interface QueryTransport {
   void fetchTable(Endpoint node, TableListener listener);
 
   /** Sends {@code KF.COORDINATORS}. A failure is not reported, because the router repeats it. */
-  void fetchCoordinators(Endpoint node, Consumer<CoordinatorAddresses> listener);
+  default void fetchCoordinators(Endpoint node, Consumer<CoordinatorAddresses> listener) {}
 
   /** Receives the failure of a request. */
   interface FailureListener {
