@@ -266,8 +266,10 @@ class CheckpointLogScenarioTest extends SimulationScenario {
   @Test
   @Tag("long")
   void limitsTheWritesOfAThousandWorkers() {
-    startCluster(1000, 8, Map.of());
-    recordSaves();
+    createCluster(new ClusterSpec(1_000, 8, 100, new JobShape(false, false, true), Map.of()));
+ driver.waitUntilServing(1);
+ driver.waitForCheckpoint();
+ recordSaves();
 
     assertBoundedWrites(4);
   }

@@ -140,13 +140,13 @@ class RecoveryScenarioTest extends SimulationScenario {
 
   @ParameterizedTest(name = "{0} of 20 workers return")
   @CsvSource({"16, 3", "15, 6"})
-  void restartDoesNotWaitForWorkersLostBeforeLastCheckpoint(int workerCount, int maxSeconds) {
+  void restartDoesNotWaitForWorkersLostBeforeLastSnapshot(int workerCount, int maxSeconds) {
     startCluster(20);
     cluster.getWorkers().stream().skip(16).forEach(worker -> worker.getProcess().loseMachine());
     driver.waitUntilServing(2);
-    driver.waitForCheckpoint();
-    driver.waitForCheckpoint();
-    // Workers do not stop at the same time, so the last attempt has only some of them.
+    driver.waitForSnapshot();
+ driver.waitForSnapshot();
+ // Workers do not stop at the same time, so the last attempt has only some of them.
     cluster.getMembers().stream().limit(6).forEach(worker -> worker.getProcess().loseMachine());
     driver.waitUntilServing(3);
     cluster.getMembers().forEach(worker -> worker.getProcess().loseMachine());
