@@ -267,9 +267,9 @@ class CheckpointLogScenarioTest extends SimulationScenario {
   @Tag("long")
   void limitsTheWritesOfAThousandWorkers() {
     createCluster(new ClusterSpec(1_000, 8, 100, new JobShape(false, false, true), Map.of()));
- driver.waitUntilServing(1);
- driver.waitForCheckpoint();
- recordSaves();
+    driver.waitUntilServing(1);
+    driver.waitForCheckpoint();
+    recordSaves();
 
     assertBoundedWrites(4);
   }

@@ -144,9 +144,9 @@ class RecoveryScenarioTest extends SimulationScenario {
     startCluster(20);
     cluster.getWorkers().stream().skip(16).forEach(worker -> worker.getProcess().loseMachine());
     driver.waitUntilServing(2);
-    driver.waitForSnapshot();
- driver.waitForSnapshot();
- // Workers do not stop at the same time, so the last attempt has only some of them.
+    waitForSnapshot();
+    waitForSnapshot();
+    // Workers do not stop at the same time, so the last attempt has only some of them.
     cluster.getMembers().stream().limit(6).forEach(worker -> worker.getProcess().loseMachine());
     driver.waitUntilServing(3);
     cluster.getMembers().forEach(worker -> worker.getProcess().loseMachine());
