@@ -93,7 +93,11 @@ class AdminApiIT {
                 "/metrics");
     String alerts = Files.readString(Installation.getHome().resolve("deploy/alerts.yaml"));
 
-    assertThat(Pattern.compile("keyflow(_[a-z]+)+\\b").matcher(alerts).results())
+    // SecureClusterIT checks the metrics of credentials, which only a secured cluster has.
+    assertThat(
+            Pattern.compile("keyflow(?!_certificate|_credentials)(_[a-z]+)+\\b")
+                .matcher(alerts)
+                .results())
         .isNotEmpty()
         .allSatisfy(name -> assertThat(metrics).contains("# TYPE " + name.group() + " "));
   }

@@ -9,6 +9,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import io.keyflow.cli.CommandException;
+import io.keyflow.cli.Installation;
 import io.keyflow.cli.admin.AdminClient;
 import io.keyflow.cli.admin.ClusterAccess;
 import io.keyflow.cli.local.FreePorts;
@@ -34,6 +35,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import javax.net.ssl.SSLException;
 import javax.net.ssl.SSLSocket;
@@ -50,6 +52,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** Runs {@code keyflow local start --secure} against {@link SecuredServices}. */
 @Tag("long")
 class SecureClusterIT {
+  private static final Pattern CREDENTIAL_METRIC =
+      Pattern.compile("keyflow_(certificate|credentials)(_[a-z]+)+\\b");
   private static SecuredServices services;
   private static Path clusterDirectory;
   private static LocalCluster cluster;
@@ -112,12 +116,17 @@ class SecureClusterIT {
       admin.waitForLeader();
       assertNoSecret(path, admin.getJson(path).toString());
     }
+    String alerts = Files.readString(Installation.getHome().resolve("deploy/alerts.yaml"));
     for (LocalNode node : cluster.getClusterFile().nodes()) {
       assertNoSecret(
           "arguments of " + node.name(),
           String.join(" ", node.findProcess().orElseThrow().info().arguments().orElseThrow()));
       if (node.role() != NodeRole.KAFKA) {
-        assertNoSecret("/metrics", admin.getText(node.getAddress().getHttpEndpoint(), "/metrics"));
+        String metrics = admin.getText(node.getAddress().getHttpEndpoint(), "/metrics");
+        assertNoSecret("/metrics", metrics);
+        assertThat(CREDENTIAL_METRIC.matcher(alerts).results())
+            .isNotEmpty()
+            .allSatisfy(name -> assertThat(metrics).contains("# TYPE " + name.group() + " "));
       }
     }
     try (Stream<Path> paths = Files.walk(clusterDirectory)) {
