@@ -93,6 +93,9 @@ final class RedundancyMonitor implements LeaderComponent {
                   membership.getSuspects().size(),
                   membership.getSuspects().iterator().next().getName()));
     }
+    if (metadata.getCoordinators().hasChange()) {
+      gaps.add(metadata.getCoordinators().getChange().getMemberName() + " is being added or removed.");
+    }
     for (CoordinatorStatus coordinator : listCoordinators()) {
       switch (coordinator.state()) {
         case UNREACHABLE ->

@@ -43,6 +43,7 @@ final class StatusReporter {
           WaitReason.Code.HELD_EVENTS_FULL,
           WaitReason.Code.THREADS_ABANDONED,
           WaitReason.Code.PLANNED_MOVE,
+          WaitReason.Code.COORDINATOR_CHANGE,
           WaitReason.Code.SLOW_VIEW,
           WaitReason.Code.CERTIFICATE_EXPIRING,
           WaitReason.Code.CREDENTIALS_INVALID,
