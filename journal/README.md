@@ -74,6 +74,7 @@ Each bug of 0.2.0 has a file of its own, which the table omits: `bug-NNN-*.md` b
 | | [command-outcomes](command-outcomes.md) | What commands report, and what repairs keep |
 | | [ratis-defects](ratis-defects.md) | The fixes that Ratis 3.3.1 lacks, and the guard or argument for each |
 | | [feature-level](feature-level.md) | Upgrades node by node |
+| | [coordinator-membership](coordinator-membership.md) | Five coordinators, and adding and removing them on Ratis |
 | | [consensus](consensus.md) | Ratis settings, the start-up gate and failover time |
 | | [process-environment](process-environment.md) | The injected environment, configuration and the local cluster |
 | Queries | [query-server](query-server.md) | Peak rate, tail latency and clients that do not read |

@@ -94,7 +94,8 @@ final class RedundancyMonitor implements LeaderComponent {
                   membership.getSuspects().iterator().next().getName()));
     }
     if (metadata.getCoordinators().hasChange()) {
-      gaps.add(metadata.getCoordinators().getChange().getMemberName() + " is being added or removed.");
+      gaps.add(
+          metadata.getCoordinators().getChange().getMemberName() + " is being added or removed.");
     }
     for (CoordinatorStatus coordinator : listCoordinators()) {
       switch (coordinator.state()) {

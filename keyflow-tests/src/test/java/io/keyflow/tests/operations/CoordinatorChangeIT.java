@@ -90,7 +90,11 @@ class CoordinatorChangeIT {
     processes.restartNode(founders.get(2).name());
     await()
         .atMost(CounterCluster.TIMEOUT)
-        .until(() -> runChange("add", founders.get(2)).output().contains("has the data of coordinator-2"));
+        .until(
+            () ->
+                runChange("add", founders.get(2))
+                    .output()
+                    .contains("has the data of coordinator-2"));
     founders.subList(1, 3).forEach(founder -> processes.forgetNode(founder.name()));
 
     // Replaces the leader.
@@ -118,7 +122,10 @@ class CoordinatorChangeIT {
         .atMost(CounterCluster.TIMEOUT)
         .pollInterval(Duration.ofMillis(10))
         .ignoreException(CommandException.class)
-        .until(() -> listMembers().findValuesAsString("change").stream().anyMatch(phase -> !phase.isEmpty()));
+        .until(
+            () ->
+                listMembers().findValuesAsString("change").stream()
+                    .anyMatch(phase -> !phase.isEmpty()));
 
     processes.restartNode(findLeader().name());
 
@@ -135,7 +142,10 @@ class CoordinatorChangeIT {
     await()
         .atMost(CounterCluster.TIMEOUT)
         .ignoreException(CommandException.class)
-        .until(() -> processes.getAdminClient().getText(node.getAddress().getHttpEndpoint(), "/healthz") != null);
+        .until(
+            () ->
+                processes.getAdminClient().getText(node.getAddress().getHttpEndpoint(), "/healthz")
+                    != null);
     return node;
   }
 
@@ -159,13 +169,17 @@ class CoordinatorChangeIT {
     await()
         .atMost(CounterCluster.TIMEOUT)
         .ignoreException(CommandException.class)
-        .until(() -> processes.getAdminClient().getText(node.getAddress().getHttpEndpoint(), "/readyz") != null);
+        .until(
+            () ->
+                processes.getAdminClient().getText(node.getAddress().getHttpEndpoint(), "/readyz")
+                    != null);
   }
 
   private void waitUntilAllAreReady() {
     cluster.awaitStatus(
         status ->
-            List.of("LEADER", "FOLLOWER").containsAll(status.path("coordinators").findValuesAsString("state")));
+            List.of("LEADER", "FOLLOWER")
+                .containsAll(status.path("coordinators").findValuesAsString("state")));
     waitForCurrentAnswers();
   }
 
