@@ -2,7 +2,6 @@ package io.keyflow.coordinator;
 
 import io.keyflow.coordinator.config.CoordinatorConfig;
 import io.keyflow.coordinator.raft.RaftMemberConfig;
-import io.keyflow.protocol.CoordinatorConfigurations;
 import io.keyflow.protocol.health.CoordinatorLabels;
 import io.keyflow.routing.KeyGroups;
 import io.keyflow.runtime.config.CheckpointConfig;
@@ -11,8 +10,6 @@ import io.keyflow.runtime.config.LeaseConfig;
 import io.keyflow.runtime.config.NodeConfig;
 import io.keyflow.runtime.config.RecoveryConfig;
 import io.keyflow.runtime.security.NodeSecurity;
-import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 
 /**
  * The configuration sections of a coordinator process.
@@ -36,13 +33,7 @@ public record CoordinatorNodeConfig(
         checkpoint,
         recovery,
         KeyGroups.COUNT,
-        CoordinatorLabels.newBuilder().setName(node.name()).setZone(node.zone()).build(),
-        IntStream.range(0, cluster.coordinators().size())
-            .boxed()
-            .collect(
-                Collectors.toMap(
-                    CoordinatorConfigurations::getMemberName,
-                    index -> cluster.coordinators().get(index).toString())));
+        CoordinatorLabels.newBuilder().setName(node.name()).setZone(node.zone()).build());
   }
 
   RaftMemberConfig createRaftConfig() {

@@ -5,7 +5,6 @@ import io.keyflow.runtime.config.CheckpointConfig;
 import io.keyflow.runtime.config.ConfigException;
 import io.keyflow.runtime.config.LeaseConfig;
 import io.keyflow.runtime.config.RecoveryConfig;
-import java.util.Map;
 
 /**
  * The settings of one coordinator.
@@ -13,7 +12,6 @@ import java.util.Map;
  * @param name the member name within a leader session. Elsewhere it may be only the address
  * @param controlPort the port on which workers connect
  * @param keyGroupCount key groups from 0 up to this bound are assigned
- * @param addressesByName the advertised address of each coordinator
  */
 public record CoordinatorConfig(
     String name,
@@ -22,9 +20,8 @@ public record CoordinatorConfig(
     CheckpointConfig checkpoint,
     RecoveryConfig recovery,
     int keyGroupCount,
-    CoordinatorLabels node,
-    Map<String, String> addressesByName) {
-  /** Creates the settings of a coordinator whose status has no labels and no addresses. */
+    CoordinatorLabels node) {
+  /** Creates the settings of a coordinator whose status has no labels. */
   public CoordinatorConfig(
       String name,
       int controlPort,
@@ -39,13 +36,12 @@ public record CoordinatorConfig(
         checkpoint,
         recovery,
         keyGroupCount,
-        CoordinatorLabels.getDefaultInstance(),
-        Map.of());
+        CoordinatorLabels.getDefaultInstance());
   }
 
   public CoordinatorConfig withName(String memberName) {
     return new CoordinatorConfig(
-        memberName, controlPort, lease, checkpoint, recovery, keyGroupCount, node, addressesByName);
+        memberName, controlPort, lease, checkpoint, recovery, keyGroupCount, node);
   }
 
   public CoordinatorConfig {
