@@ -21,6 +21,7 @@ import io.keyflow.coordinator.operation.LeaderService;
 import io.keyflow.coordinator.operation.OperationException;
 import io.keyflow.coordinator.operation.PinnedCheckpoint;
 import io.keyflow.coordinator.operation.Takeover;
+import io.keyflow.coordinator.reconfiguration.Reconfiguration;
 import io.keyflow.coordinator.session.LeaderSession;
 import io.keyflow.coordinator.status.CheckpointStatus;
 import io.keyflow.coordinator.status.ClusterStatus;
@@ -245,6 +246,11 @@ public final class Coordinator implements CoordinatorOperations, LeadershipListe
   @Override
   public CompletableFuture<List<HeldEvent>> submitHeldEventsRequest(HeldEventsRequest request) {
     return callLeader(leader -> leader.getHeldEvents().submitRequest(request));
+  }
+
+  public CompletableFuture<Reconfiguration.State> getCoordinators() {
+    return callLeader(
+        leader -> CompletableFuture.completedFuture(leader.getReconfiguration().getState()));
   }
 
   /** Completes once the addition has started. It ends when the configuration has no change. */

@@ -1,9 +1,9 @@
 package io.keyflow.coordinator.admin;
 
 import io.keyflow.coordinator.Coordinator;
+import io.keyflow.coordinator.reconfiguration.Reconfiguration;
 import io.keyflow.coordinator.status.ClusterStatus;
 import io.keyflow.coordinator.status.CoordinatorStatus;
-import io.keyflow.coordinator.status.WaitReason;
 import io.keyflow.http.ApiRequest;
 import io.keyflow.http.HttpRoute;
 import io.keyflow.protocol.CoordinatorConfigurations;
@@ -34,7 +34,11 @@ public record MembershipApi(Coordinator coordinator) {
   public List<HttpRoute> createRoutes(LeaderRoutes routes) {
     return List.of(
         routes.createGetRoute(
-            "/v1/coordinators", _ -> coordinator.getStatus().thenApply(this::listMembers)),
+            "/v1/coordinators",
+            _ ->
+                coordinator
+                    .getCoordinators()
+                    .thenCombine(coordinator.getStatus(), MembershipApi::listMembers)),
         routes.createPostRoute(
             "/v1/coordinators/{address}/add",
             request -> startChange(request, coordinator::addCoordinator)),
@@ -52,18 +56,14 @@ public record MembershipApi(Coordinator coordinator) {
         .thenApply(started -> Map.of("name", started.getChange().getMemberName()));
   }
 
-  private MemberList listMembers(ClusterStatus status) {
-    CoordinatorConfiguration configuration = coordinator.getMetadata().getCoordinators();
+  private static MemberList listMembers(Reconfiguration.State state, ClusterStatus status) {
+    CoordinatorConfiguration configuration = state.configuration();
     return new MemberList(
         configuration.getId(),
         configuration.getMembersList().stream()
             .map(member -> describeMember(configuration, member, status))
             .toList(),
-        status.waitReasons().stream()
-            .filter(reason -> reason.code() == WaitReason.Code.COORDINATOR_CHANGE)
-            .map(WaitReason::message)
-            .findFirst()
-            .orElse(""));
+        state.message());
   }
 
   private static Member describeMember(

@@ -11,12 +11,14 @@ import io.keyflow.protocol.coordinators.CoordinatorMember;
 import io.keyflow.protocol.coordinators.CoordinatorReport;
 import io.keyflow.protocol.coordinators.ReportRequest;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.apache.ratis.protocol.ClientId;
@@ -30,6 +32,8 @@ import org.apache.ratis.thirdparty.io.grpc.StatusRuntimeException;
 
 /** The {@link CoordinatorGroup} of a {@link RatisLog}. Thread-safe. */
 final class RatisGroup implements CoordinatorGroup, AutoCloseable {
+  private static final Duration NODE_START_TIMEOUT = Duration.ofSeconds(10);
+
   private final Executor callThreads =
       Executors.newCachedThreadPool(Thread.ofPlatform().daemon().name("raft-call-", 0).factory());
   private final Executor voterChanges = MoreExecutors.newSequentialExecutor(callThreads);
@@ -93,19 +97,7 @@ final class RatisGroup implements CoordinatorGroup, AutoCloseable {
 
   @Override
   public CompletableFuture<CoordinatorReport> fetchReport(NodeAddress address) {
-    return CompletableFuture.supplyAsync(
-        () -> {
-          try {
-            return channels.callPeer(
-                address,
-                channel -> ReportService.fetchReport(channel, ReportRequest.getDefaultInstance()));
-          } catch (StatusRuntimeException e) {
-            throw new CompletionException(Throwables.getRootCause(e));
-          } finally {
-            channels.closeChannel(address);
-          }
-        },
-        callThreads);
+    return CompletableFuture.supplyAsync(() -> waitForReport(address), callThreads);
   }
 
   /** Connects to the peers, so that a new leader's first poll needs no connection or handshake. */
@@ -136,6 +128,23 @@ final class RatisGroup implements CoordinatorGroup, AutoCloseable {
   @Override
   public void close() {
     channels.close();
+  }
+
+  /** Blocks. An operator may have started the node a moment ago. */
+  private CoordinatorReport waitForReport(NodeAddress address) {
+    long startNanos = System.nanoTime();
+    while (true) {
+      try {
+        return channels.callPeer(
+            address,
+            channel -> ReportService.fetchReport(channel, ReportRequest.getDefaultInstance()));
+      } catch (StatusRuntimeException e) {
+        if (System.nanoTime() - startNanos >= NODE_START_TIMEOUT.toNanos()) {
+          throw new CompletionException(Throwables.getRootCause(e));
+        }
+      }
+      LockSupport.parkNanos(DiskLatency.SAMPLE_INTERVAL.toNanos());
+    }
   }
 
   /** Takes the lock of Ratis, which refuses the request while another change is in progress. */

@@ -51,6 +51,13 @@ public final class Reconfiguration implements LeaderComponent {
       UnaryOperator<CoordinatorConfiguration> change,
       CompletableFuture<CoordinatorConfiguration> result) {}
 
+  /**
+   * The configuration as of the leader's latest step.
+   *
+   * @param message what a change waits for, a warning about the member count, or empty text
+   */
+  public record State(CoordinatorConfiguration configuration, String message) {}
+
   private final LeaderContext context;
   private final CoordinatorGroup group;
   private final CommandWriter writer;
@@ -139,15 +146,23 @@ public final class Reconfiguration implements LeaderComponent {
 
   @Override
   public void collectWaitReasons(List<WaitReason> reasons) {
-    if (current.hasChange()) {
-      reasons.add(new WaitReason(WaitReason.Code.COORDINATOR_CHANGE, describeChange()));
-    } else if (current.getMembersCount() == 2 || current.getMembersCount() == 4) {
-      reasons.add(
-          new WaitReason(
-              WaitReason.Code.COORDINATOR_CHANGE,
-              "The cluster has %d coordinators, which tolerate no more failures than %d. Add or remove one with `keyflow coordinators`."
-                  .formatted(current.getMembersCount(), current.getMembersCount() - 1)));
+    String message = getState().message();
+    if (!message.isEmpty()) {
+      reasons.add(new WaitReason(WaitReason.Code.COORDINATOR_CHANGE, message));
     }
+  }
+
+  public State getState() {
+    int memberCount = current.getMembersCount();
+    if (current.hasChange()) {
+      return new State(current, describeChange());
+    }
+    return new State(
+        current,
+        memberCount == 2 || memberCount == 4
+            ? "The cluster has %d coordinators, which is no safer than %d. Add or remove one with `keyflow coordinators`."
+                .formatted(memberCount, memberCount - 1)
+            : "");
   }
 
   private CoordinatorConfiguration startAddition(

@@ -78,7 +78,7 @@ class CoordinatorChangeIT {
     LocalNode dead = founders.get(0);
     processes.killNode(dead.name());
     processes.restartNode(fourth.name());
-    waitUntilReady(fourth);
+    waitForProbe(fourth, "/readyz");
     changeMember("remove", dead);
     processes.forgetNode(dead.name());
     assertThat(runChange("add", dead).assertFailure()).contains("No coordinator replies");
@@ -139,13 +139,7 @@ class CoordinatorChangeIT {
 
   private LocalNode startCoordinator() {
     LocalNode node = processes.startCoordinator();
-    await()
-        .atMost(CounterCluster.TIMEOUT)
-        .ignoreException(CommandException.class)
-        .until(
-            () ->
-                processes.getAdminClient().getText(node.getAddress().getHttpEndpoint(), "/healthz")
-                    != null);
+    waitForProbe(node, "/healthz");
     return node;
   }
 
@@ -165,13 +159,13 @@ class CoordinatorChangeIT {
     return processes.getNode(leader.path("node_name").asString());
   }
 
-  private void waitUntilReady(LocalNode node) {
+  private void waitForProbe(LocalNode node, String path) {
     await()
         .atMost(CounterCluster.TIMEOUT)
         .ignoreException(CommandException.class)
         .until(
             () ->
-                processes.getAdminClient().getText(node.getAddress().getHttpEndpoint(), "/readyz")
+                processes.getAdminClient().getText(node.getAddress().getHttpEndpoint(), path)
                     != null);
   }
 
