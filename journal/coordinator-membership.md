@@ -30,6 +30,7 @@ These findings are from its source.
 | A candidate outside its configuration shuts its server down, a leader tells unknown candidates to do so, and a sole voter elects itself without a request | `ElectionGuard` pauses elections instead of filtering them, and the filter clears that reply |
 | After a snapshot, the next append removes the snapshot's configuration if its index is higher, so an older one applies | No election while Ratis's voters contradict the applied configuration |
 | The first address for a name is permanent, and so is a follower's record on the leader | Names are never reused |
+| A leader checks its staging timeout only when it has been idle for an election timeout. Keyflow's never is, so a dead new member blocked its own cancellation and every transfer. A test on real processes found this, not the reading | Each of those requests first fails the staging |
 | A leader that removes itself closes its server | It transfers the leadership first |
 
 One window remains. While four members become three, the leaving one may receive the joint entry first. If the leader is lost at that moment, the leaving member neither stands nor votes for a shorter log,

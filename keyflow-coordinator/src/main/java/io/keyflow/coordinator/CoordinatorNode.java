@@ -27,6 +27,7 @@ import io.keyflow.coordinator.rejected.RejectedRecordService;
 import io.keyflow.coordinator.restore.InitialRestore;
 import io.keyflow.coordinator.restore.RestoreProcedure;
 import io.keyflow.coordinator.savepoint.SavepointProcedure;
+import io.keyflow.coordinator.store.RecordedMembers;
 import io.keyflow.coordinator.warmup.LeaderWarmUp;
 import io.keyflow.http.HttpRoute;
 import io.keyflow.protocol.coordinators.CoordinatorConfiguration;
@@ -120,6 +121,14 @@ public final class CoordinatorNode implements Closeable {
 
       node.isReady = coordinator::isReady;
       node.log.setLeadershipListener(coordinator);
+      new RecordedMembers(
+              environment,
+              node.scheduler,
+              deployment.store(),
+              config.node().getAdvertisedAddress(),
+              () -> node.log.getGroup().getMemberName().isEmpty(),
+              node.log::setDiscoveredSeeds)
+          .scheduleLookup();
       new LeaderWarmUp(coordinatorConfig, environment, deployment, coordinator::getMetadata)
           .start(node.scheduler);
       var metrics =

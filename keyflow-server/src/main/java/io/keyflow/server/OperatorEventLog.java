@@ -26,6 +26,7 @@ final class OperatorEventLog implements EventLog {
           "leader_deposed", "No longer the leader of term {term}",
           "leadership_transfer_requested", "Transferring the leadership to {coordinator}: {cause}",
           "coordinator_state_changed", "The state of {coordinator} is now {state}",
+          "coordinator_membership_changed", "{coordinator} at {address} is now {phase}",
           "attempt_started",
               "Attempt {attempt} starts from {restored_checkpoint_kind} checkpoint {restored_checkpoint_id}: {cause}",
           "worker_evicted", "Evicted {worker} on machine {machine} in attempt {attempt}: {cause}",

@@ -40,7 +40,8 @@ public interface CoordinatorGroup {
   /**
    * On the leader, gives the votes in Raft to one of the applied configuration's {@link
    * CoordinatorConfigurations#listRaftVoterSets voter sets}. A new member first follows without a
-   * vote until it has caught up. Calls take effect in their order.
+   * vote until it has caught up. Calls take effect in their order, and a later call or a transfer
+   * fails one whose member has not caught up.
    *
    * @return a future that completes once these voters are committed. Failure means that the outcome
    *     is unknown.

@@ -37,10 +37,11 @@ final class KnownMembers {
   /** The content of the file. It has no name while this node is unbound. */
   private volatile StoredMember stored;
 
+  private volatile List<NodeAddress> discoveredSeeds = List.of();
   private CoordinatorConfiguration newest;
   private CoordinatorConfiguration effective;
 
-  /** {@code stored} is the result of {@link #readMember}, or the default for an empty disk. */
+  /** {@code stored} is the result of {@link #readMember} or {@link #readUnboundMember}. */
   KnownMembers(
       RaftMemberConfig config, StoredMember stored, Supplier<CoordinatorConfiguration> applied) {
     this.config = config;
@@ -66,6 +67,28 @@ final class KnownMembers {
             .build();
     file.writeMember(migrated);
     return migrated;
+  }
+
+  /** Reads a directory that has no log. */
+  static StoredMember readUnboundMember(RaftMemberConfig config) throws IOException {
+    return createUnboundMember(
+        new MemberFile(config.storageDirectory())
+            .readMember()
+            .orElse(StoredMember.getDefaultInstance()));
+  }
+
+  /** Returns the successor of this object in a directory whose log has been discarded. */
+  KnownMembers unbindDirectory() throws IOException {
+    StoredMember unbound = createUnboundMember(stored);
+    file.writeMember(unbound);
+    return new KnownMembers(config, unbound, applied);
+  }
+
+  /** Keeps changed members, so that the node does not found a cluster with its outdated list. */
+  private static StoredMember createUnboundMember(StoredMember previous) {
+    return hasChangedMembers(previous.getConfiguration())
+        ? StoredMember.newBuilder().setConfiguration(previous.getConfiguration()).build()
+        : StoredMember.getDefaultInstance();
   }
 
   boolean isBound() {
@@ -95,12 +118,21 @@ final class KnownMembers {
 
   /** Returns the configuration for peers, which therefore never know one that the file lacks. */
   CoordinatorConfiguration getStoredConfiguration() {
-    return stored.getConfiguration();
+    return isBound() ? stored.getConfiguration() : CoordinatorConfiguration.getDefaultInstance();
+  }
+
+  /** Returns where an unbound node looks for the cluster. */
+  List<NodeAddress> listSeeds() {
+    return Stream.concat(config.seeds().stream(), discoveredSeeds.stream()).toList();
+  }
+
+  void setDiscoveredSeeds(List<NodeAddress> addresses) {
+    discoveredSeeds = addresses;
   }
 
   /** Returns the hosts from which coordinators may call. */
   List<String> listHosts() {
-    return Stream.concat(config.seeds().stream(), listAddresses().stream())
+    return Stream.concat(listSeeds().stream(), listAddresses().stream())
         .map(NodeAddress::host)
         .distinct()
         .toList();
@@ -126,11 +158,11 @@ final class KnownMembers {
         return;
       }
       if (!isBound() || present.getMembersCount() != 1 || findExclusion().isPresent()) {
-        setNewest(reported);
+        setNewest(reported.getVersion() > 0 ? reported : stored.getConfiguration());
         return;
       }
     }
-    writeMember(stored.toBuilder().setDiverged(true));
+    writeMember(stored.toBuilder().setDiverged(true).setConfiguration(reported));
     throw new IOException(
         "The log in %s is from a time when this was the only coordinator, but the cluster has changed since. Start this coordinator again: it then copies the log from the others."
             .formatted(config.storageDirectory()));
@@ -162,7 +194,7 @@ final class KnownMembers {
           isBound()
               ? "%s has been removed from the cluster. Stop it. To add this node again, start it with an empty node.data-directory."
                   .formatted(getName())
-              : "The node at %s is no member. Run `keyflow coordinators add %1$s`. To start a new cluster instead, list 1, 3 or 5 addresses in cluster.coordinators, this one among them."
+              : "The node at %s has found no cluster of which it is a member. Run `keyflow coordinators add %1$s`, with present members in its cluster.coordinators. To start a new cluster instead, list 1, 3 or 5 addresses in cluster.coordinators, this one among them."
                   .formatted(config.address()));
     }
     return member

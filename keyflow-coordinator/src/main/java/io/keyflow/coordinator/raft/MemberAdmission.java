@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -54,7 +55,8 @@ final class MemberAdmission {
       Optional<String> exclusion = members.findExclusion();
       waitReason =
           exclusion.isPresent() || gate.isOpen()
-              ? exclusion
+              ? exclusion.map(
+                  reason -> members.isBound() ? reason : reason + describeSilentSeeds(replies))
               : applyReplies(replies, localReport.get());
     } catch (ForeignPeerException e) {
       waitReason =
@@ -98,6 +100,17 @@ final class MemberAdmission {
             + (config.acceptsDisk()
                 ? " --accept-disk needs a majority of the members, and the disk with which this one last ran."
                 : ""));
+  }
+
+  /** A node that reaches no member cannot learn that it has been added. */
+  private static String describeSilentSeeds(Map<NodeAddress, PeerReply> replies) {
+    return replies.isEmpty()
+            || replies.values().stream().anyMatch(reply -> reply.report().isPresent())
+        ? ""
+        : replies.entrySet().stream()
+            .map(reply -> "%s (%s)".formatted(reply.getKey(), reply.getValue().failure()))
+            .sorted()
+            .collect(Collectors.joining(", ", " It has no reply from ", "."));
   }
 
   private static boolean includesLatestLeader(List<CoordinatorReport> reports) {

@@ -257,7 +257,7 @@ final class RaftMember implements Closeable {
     identity.setPeerNames(isMember() ? listMemberNames(configuration) : List.of());
     Set<NodeAddress> addresses = new HashSet<>(members.listAddresses());
     if (gate.isClosed()) {
-      addresses.addAll(config.seeds());
+      addresses.addAll(members.listSeeds());
     }
     addresses.remove(config.address());
     peers.setAddresses(addresses);
@@ -279,19 +279,22 @@ final class RaftMember implements Closeable {
     try {
       if (storage.hasLog()) {
         StoredMember stored = KnownMembers.readMember(config);
+        members = new KnownMembers(config, stored, state::getConfiguration);
         if (stored.getDiverged()) {
           storage.discardLog("The Raft log is from a time when this was the only coordinator");
-        } else {
-          members = new KnownMembers(config, stored, state::getConfiguration);
+          members = members.unbindDirectory();
         }
+      } else {
+        members =
+            new KnownMembers(
+                config, KnownMembers.readUnboundMember(config), state::getConfiguration);
       }
       started = startServer();
     } catch (ConfigException e) {
       throw e;
     } catch (IOException | RuntimeException e) {
       storage.replaceIfCorrupt(e, getMemberCount() != 1);
-      members =
-          new KnownMembers(config, StoredMember.getDefaultInstance(), state::getConfiguration);
+      members = members.unbindDirectory();
       started = startServer();
     }
     int storedMemberCount = started.getDivision().getRaftConf().getAllPeers().size();

@@ -18,6 +18,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -110,7 +111,11 @@ final class RatisGroup implements CoordinatorGroup, AutoCloseable {
 
   @Override
   public void transferLeadership(String peerName) {
-    callThreads.execute(() -> transferAction.accept(RaftPeerId.valueOf(peerName)));
+    callThreads.execute(
+        () -> {
+          cancelStaging();
+          transferAction.accept(RaftPeerId.valueOf(peerName));
+        });
   }
 
   @Override
@@ -156,6 +161,7 @@ final class RatisGroup implements CoordinatorGroup, AutoCloseable {
       return CompletableFuture.failedFuture(
           new IOException("The leader or the configuration has changed"));
     }
+    cancelStaging();
     try {
       return division
           .getRaftServer()
@@ -168,6 +174,22 @@ final class RatisGroup implements CoordinatorGroup, AutoCloseable {
                   names.stream().map(this::getMember).map(RatisServer::createPeer).toList()));
     } catch (IOException e) {
       return CompletableFuture.failedFuture(e);
+    }
+  }
+
+  /**
+   * Fails a request whose new member is still catching up. Ratis refuses transfers and other
+   * changes meanwhile, and checks its own timeout only while the leader writes nothing.
+   */
+  private void cancelStaging() {
+    RaftServer.Division division = member.getDivision();
+    synchronized (division) {
+      var leaderState =
+          (AtomicReference<?>)
+              RatisInternals.getField(RatisInternals.getField(division, "role"), "leaderState");
+      Optional.ofNullable(leaderState.get())
+          .flatMap(leader -> RatisInternals.findValue(leader, "stagingState"))
+          .ifPresent(staging -> RatisInternals.callMethod(staging, "fail", (Object) null));
     }
   }
 

@@ -1,18 +1,23 @@
 package io.keyflow.coordinator.raft;
 
-import static java.util.Objects.requireNonNull;
-
 import java.lang.reflect.Field;
 import java.lang.reflect.Method;
 import java.util.Arrays;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 
 /** Reflective access to what Ratis 3.3.1 offers no method for. An upgrade must check each use. */
 final class RatisInternals {
   private RatisInternals() {}
 
   static Object getField(Object target, String name) {
+    return findValue(target, name).orElseThrow();
+  }
+
+  /** Returns empty if the field is null. */
+  static Optional<Object> findValue(Object target, String name) {
     try {
-      return requireNonNull(findField(target, name).get(target));
+      return Optional.ofNullable(findField(target, name).get(target));
     } catch (ReflectiveOperationException e) {
       throw createError(name, e);
     }
@@ -27,7 +32,7 @@ final class RatisInternals {
   }
 
   /** {@code name} must not be overloaded. */
-  static void callMethod(Object target, String name, Object... arguments) {
+  static void callMethod(Object target, String name, @Nullable Object... arguments) {
     try {
       Method method =
           Arrays.stream(target.getClass().getDeclaredMethods())

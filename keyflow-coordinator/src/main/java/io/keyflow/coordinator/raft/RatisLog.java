@@ -6,9 +6,11 @@ import io.keyflow.coordinator.log.CoordinatorGroup;
 import io.keyflow.coordinator.log.LeadershipListener;
 import io.keyflow.coordinator.log.ReplicatedLog;
 import io.keyflow.coordinator.log.ReplicatedStateMachine;
+import io.keyflow.protocol.NodeAddress;
 import io.keyflow.protocol.coordinators.CoordinatorMember;
 import java.io.Closeable;
 import java.io.IOException;
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
@@ -129,6 +131,11 @@ public final class RatisLog implements ReplicatedLog, Closeable {
 
   public CoordinatorGroup getGroup() {
     return group;
+  }
+
+  /** Gives a node with an empty disk further addresses at which to look for its cluster. */
+  public void setDiscoveredSeeds(List<NodeAddress> addresses) {
+    member.getMembers().setDiscoveredSeeds(addresses);
   }
 
   /** Reports the current role and every later change to {@code newListener}. Call it once. */

@@ -6,7 +6,9 @@ import static io.keyflow.protocol.CoordinatorConfigurations.listUnchangedNames;
 
 import io.keyflow.coordinator.leader.LeaderContext;
 import io.keyflow.coordinator.log.CoordinatorGroup;
+import io.keyflow.protocol.NodeAddress;
 import io.keyflow.protocol.coordinators.CoordinatorConfiguration;
+import io.keyflow.protocol.coordinators.CoordinatorReport;
 import io.keyflow.protocol.health.CoordinatorView;
 import java.time.Duration;
 import java.util.List;
@@ -23,6 +25,7 @@ import java.util.OptionalLong;
 final class ChangePhase {
   private static final Duration VOTER_RETRY_DELAY = Duration.ofMillis(200);
   private static final Duration TRANSFER_RETRY_DELAY = Duration.ofSeconds(1);
+  private static final Duration REPORT_INTERVAL = Duration.ofSeconds(2);
 
   private final LeaderContext context;
   private final CoordinatorGroup group;
@@ -36,6 +39,9 @@ final class ChangePhase {
   private long voterRetryNanos;
   private long transferRetryNanos;
   private int transferCount;
+  private String memberWaitReason = "";
+  private boolean isFetchingReport;
+  private long nextReportNanos;
 
   ChangePhase(
       LeaderContext context, CoordinatorGroup group, CoordinatorConfiguration configuration) {
@@ -44,6 +50,7 @@ final class ChangePhase {
     this.configuration = configuration;
     this.memberName = configuration.getChange().getMemberName();
     this.views = new MemberViews(context, group);
+    this.nextReportNanos = context.getNowNanos() + REPORT_INTERVAL.toNanos();
   }
 
   boolean isPhaseOf(CoordinatorConfiguration other) {
@@ -57,7 +64,8 @@ final class ChangePhase {
       case PHASE_ADDING ->
           awaitWorkerConnections()
               .or(() -> setRaftVoters(listMemberNames(configuration)))
-              .or(this::awaitReadiness);
+              .or(this::awaitReadiness)
+              .map(this::addMemberWaitReason);
       case PHASE_PROMOTED -> awaitLeaseExpiry();
       case PHASE_DEMOTED -> transferLeadership().or(this::awaitLeaseExpiry);
       case PHASE_REMOVING ->
@@ -86,6 +94,29 @@ final class ChangePhase {
         : Optional.of(
             "%d of %d workers do not reach it"
                 .formatted(missingCount, leader.get().getHeartbeatSequencesCount()));
+  }
+
+  /** The new member's own report has the cause if it cannot follow the log. */
+  private String addMemberWaitReason(String condition) {
+    if (!isFetchingReport && context.getLoop().hasReached(nextReportNanos)) {
+      isFetchingReport = true;
+      var _ =
+          group
+              .fetchReport(
+                  NodeAddress.parse(MemberChanges.getChangingMember(configuration).getAddress()))
+              .thenApply(CoordinatorReport::getWaitReason)
+              .exceptionally(_ -> "")
+              .thenAcceptAsync(
+                  reason -> {
+                    isFetchingReport = false;
+                    nextReportNanos = context.getNowNanos() + REPORT_INTERVAL.toNanos();
+                    memberWaitReason = reason;
+                  },
+                  context.getLoop());
+    }
+    return memberWaitReason.isEmpty()
+        ? condition
+        : "%s (it reports: %s)".formatted(condition, memberWaitReason);
   }
 
   private Optional<String> awaitReadiness() {

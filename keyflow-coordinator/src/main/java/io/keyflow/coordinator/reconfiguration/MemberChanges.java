@@ -68,6 +68,13 @@ final class MemberChanges {
           "The node at %s advertises %s. Add that address, or correct its node.advertised-host."
               .formatted(address, candidate.getAddress()));
     }
+    if (candidate.getName().isEmpty()
+        && !candidate.getClusterId().isEmpty()
+        && !candidate.getClusterId().equals(clusterId)) {
+      throw createRefusal(
+          "The cluster.coordinators of the node at %s belong to cluster %s, expected %s. Restart it with the present members in that setting."
+              .formatted(address, candidate.getClusterId(), clusterId));
+    }
     if (!candidate.getName().isEmpty()) {
       throw createRefusal(
           "The node at %s has the data of %s of %s cluster. Start it with an empty node.data-directory, and with the present members in cluster.coordinators."

@@ -9,6 +9,7 @@ import io.keyflow.coordinator.metadata.MetadataQueries;
 import io.keyflow.coordinator.metadata.ReplicaIndex;
 import io.keyflow.coordinator.replication.BackupController;
 import io.keyflow.coordinator.status.CoordinatorStatus;
+import io.keyflow.protocol.CoordinatorConfigurations;
 import io.keyflow.protocol.metadata.ClusterMetadata;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -97,12 +98,23 @@ final class RedundancyMonitor implements LeaderComponent {
       gaps.add(
           metadata.getCoordinators().getChange().getMemberName() + " is being added or removed.");
     }
-    for (CoordinatorStatus coordinator : listCoordinators()) {
+    List<CoordinatorStatus> coordinators = listCoordinators();
+    long readyCount =
+        coordinators.stream()
+            .map(CoordinatorStatus::state)
+            .filter(
+                state ->
+                    state == CoordinatorStatus.State.LEADER
+                        || state == CoordinatorStatus.State.FOLLOWER)
+            .count();
+    String advice =
+        readyCount > CoordinatorConfigurations.getMajorityCount(coordinators.size())
+            ? " Restart at most one other coordinator at a time."
+            : " Do not restart another coordinator.";
+    for (CoordinatorStatus coordinator : coordinators) {
       switch (coordinator.state()) {
-        case UNREACHABLE ->
-            gaps.add(coordinator.name() + " is unreachable. Do not restart another coordinator.");
-        case NOT_READY ->
-            gaps.add(coordinator.name() + " is not ready. Do not restart another coordinator.");
+        case UNREACHABLE -> gaps.add(coordinator.name() + " is unreachable." + advice);
+        case NOT_READY -> gaps.add(coordinator.name() + " is not ready." + advice);
         case LEADER, FOLLOWER -> {}
       }
     }

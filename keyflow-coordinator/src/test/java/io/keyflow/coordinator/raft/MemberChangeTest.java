@@ -3,9 +3,13 @@ package io.keyflow.coordinator.raft;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import io.keyflow.routing.Endpoint;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executors;
+import java.util.concurrent.TimeUnit;
 import org.apache.ratis.util.FileUtils;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
@@ -74,10 +78,32 @@ class MemberChangeTest extends MembershipFixture {
 
     startAddition(node);
     node.stopMember();
-    removeMember(node);
+    CompletableFuture<?> addition = requestVote();
+    var writer = Executors.newSingleThreadScheduledExecutor();
+    try (writer) {
+      // A leader that keeps writing never times the addition out.
+      var _ =
+          writer.scheduleWithFixedDelay(() -> tryAppendOnLeader(""), 0, 20, TimeUnit.MILLISECONDS);
+      removeMember(node);
+    }
 
+    assertThat(addition).isCompletedExceptionally();
     loseMember(awaitLeader());
     appendValues(1);
+  }
+
+  @Test
+  void nodeWhoseListIsOutdatedJoinsThroughADiscoveredAddress() throws IOException {
+    startCluster(3);
+    List<Endpoint> gone = findFreeEndpoints(1);
+    TestMember node = startNode(gone);
+    awaitWaitReason(node, "no reply from " + getNodeAddress(gone.getFirst()));
+
+    startAddition(node);
+    node.getLog().setDiscoveredSeeds(List.of(members.getFirst().getConfig().address()));
+    finishAddition();
+
+    awaitAllCommittedValues();
   }
 
   @Test
@@ -189,6 +215,22 @@ class MemberChangeTest extends MembershipFixture {
     assertThat(founder.getFatalErrors().removeFirst()).hasMessageContaining("the only coordinator");
     founder.stopMember();
     founder.startMember();
+    awaitAllCommittedValues();
+  }
+
+  @Test
+  void founderWhoseListHasOnlyItselfRejoinsAfterItsLogWasCorrupted() throws IOException {
+    startCluster(1);
+    TestMember founder = members.getFirst();
+    addMember();
+    addMember();
+    appendValues(100);
+    awaitAllCommittedValues();
+    founder.stopMember();
+    corruptFiles(founder, "snapshot\\.[0-9_]+");
+
+    founder.startMember();
+
     awaitAllCommittedValues();
   }
 

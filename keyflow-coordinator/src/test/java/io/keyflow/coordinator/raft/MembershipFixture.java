@@ -17,6 +17,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.apache.ratis.util.FileUtils;
 import org.junit.jupiter.api.AfterEach;
 
@@ -50,6 +51,10 @@ abstract class MembershipFixture extends RaftGroupFixture {
   TestMember startNode() throws IOException {
     List<Endpoint> seeds =
         members.stream().map(member -> member.getConfig().address().getRaftEndpoint()).toList();
+    return startNode(seeds);
+  }
+
+  TestMember startNode(List<Endpoint> seeds) throws IOException {
     var node =
         new TestMember(
             createConfig(
@@ -77,6 +82,11 @@ abstract class MembershipFixture extends RaftGroupFixture {
                     .setAddress(node.getConfig().address().toString()))
             .setChange(MemberChange.newBuilder().setMemberName(name).setPhase(Phase.PHASE_ADDING)));
     members.add(node);
+  }
+
+  /** Asks the leader once to give the new member its vote. */
+  CompletableFuture<?> requestVote() {
+    return awaitLeader().getLog().getGroup().setVoters(listMemberNames(configuration));
   }
 
   void finishAddition() {

@@ -39,7 +39,7 @@ final class TestMember implements ReplicatedStateMachine, LeadershipListener {
 
   void startMember(RaftMemberConfig newConfig) throws IOException {
     config = newConfig;
-    values.clear();
+    restoreSnapshot(new byte[0]);
     leaderTerm = 0;
     log = new RatisLog(config, this, fatalErrors::add);
     log.setLeadershipListener(this);

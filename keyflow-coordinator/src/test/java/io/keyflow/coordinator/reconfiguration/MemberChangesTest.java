@@ -62,6 +62,8 @@ class MemberChangesTest {
                     createCluster(3),
                     createCandidate(3).setName("coordinator-0").setClusterId("other")))
         .hasMessageContaining("data of coordinator-0 of another cluster");
+    assertThatThrownBy(() -> addMember(createCluster(3), createCandidate(3).setClusterId("other")))
+        .hasMessageContaining("belong to cluster other, expected cluster-a");
     assertThatThrownBy(
             () ->
                 MemberChanges.startAddition(

@@ -18,6 +18,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.FutureTask;
+import org.apache.ratis.util.FileUtils;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
@@ -81,24 +82,23 @@ class CoordinatorChangeIT {
     waitForProbe(fourth, "/readyz");
     changeMember("remove", dead);
     processes.forgetNode(dead.name());
-    assertThat(runChange("add", dead).assertFailure()).contains("No coordinator replies");
-    changeMember("add", startCoordinator());
 
-    // Back to three. The removed processes keep running.
+    // The last founders leave, and their processes keep running.
     changeWhileTheLeaderIsKilled("remove", founders.get(1));
+    changeMember("add", startCoordinator());
     changeMember("remove", founders.get(2));
-    processes.restartNode(founders.get(2).name());
-    await()
-        .atMost(CounterCluster.TIMEOUT)
-        .until(
-            () ->
-                runChange("add", founders.get(2))
-                    .output()
-                    .contains("has the data of coordinator-2"));
+    assertThat(runChange("add", founders.get(2)).assertFailure())
+        .contains("has the data of coordinator-2");
     founders.subList(1, 3).forEach(founder -> processes.forgetNode(founder.name()));
 
-    // Replaces the leader.
-    changeMember("add", startCoordinator());
+    // Only the store can tell this one who its peers are.
+    processes.killNode(fourth.name());
+    FileUtils.deleteFully(Path.of(fourth.dataDirectory(), "raft"));
+    cluster.overrideSetting("cluster.coordinators", founders.getFirst().respAddress());
+    processes.restartNode(fourth.name());
+    waitForProbe(fourth, "/readyz");
+    waitUntilAllAreReady();
+
     LocalNode leader = findLeader();
     changeMember("remove", leader);
     processes.forgetNode(leader.name());
