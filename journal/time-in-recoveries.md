@@ -21,13 +21,14 @@ Deleting the replay clocks removed 3,042 lines of the product and 2,973 of tests
 
 | Option | Result |
 |---|---|
-| Always wait for the input | Rejected. Every timer would be late by the lag's resolution, and would stop with Kafka |
+| Always wait for the input | Rejected. Every timer would be late by the lag's resolution |
+| Wait only at the start of an epoch | Built first, and wrong. A pause of all nodes for 12 s starts no attempt, and an independent tester (a model) then saw 190 of about 400 deleted timers published. The wait now also begins at a lag of 1 s |
 | Wait until the input that existed at the attempt's start is applied | Not enough. A long catch-up has a second backlog when it ends, which timers would overtake. The wait ends only under a lag of 500 ms |
 | Let each source task declare that it has caught up | Rejected. With a slow function, that marker is seconds old when it leaves the queue |
 | Use the time behind `lag_ms`, with a timeout in the keyed task | Rejected. That time stands still both in a long backlog and behind a dead partition, and only the source can tell them apart. It also omits earlier stages' timers |
 | A second time in each progress message, which omits stalled splits | Chosen. It costs 8 bytes per message |
 
-A split does not count as stalled while its task reads another split's first backlog, or waits over a second for later tasks or the store.
+A split does not count as stalled while its task reads another split's first backlog, is paused, or waits over a second for later tasks or the store. A handoff passes the stall on, or frequent handoffs would starve the timers. A key that fails while the job keeps up delays no timer, or each bad event would delay all later timers by 30 s.
 
 A pause for memory first seemed a reason to release all timers. But a large catch-up often pauses until the next checkpoint frees its undo log, and would then publish false timeouts.
 So only a worker whose state itself is full releases its timers at once. For the others, the pause counts as a stall.
@@ -49,3 +50,19 @@ The forwarded time now never decreases.
 
 Input waits for memory, and expiry waited for input, so a job whose TTL would have freed its state never continued. There is no exact answer: whether a key's next event was in time is in the input that does not fit.
 A full worker now advances its own source time in steps of 1/64 of the TTL, up to the job time. The oldest keys go first, and it stops as soon as the input resumes. A jump to the job time would have expired a whole backlog's keys at once.
+
+## Measurements
+
+On real processes with 4 cores of a loaded machine, one run each:
+
+| Check | 0.2.1 | Now |
+|---|---|---|
+| Published timeouts that events had deleted in time: a stop of 20 s, and a paused worker | 220 of 220, 149 of 209 | 0 of 220, 0 of 219 |
+| Overdue timers that found their key expired after a drain or a kill | Over half of 800 | 0 of 800 in each of four faults |
+| Early timers with one clock 60 s ahead | Up to 25 s early | 0 of 600 |
+| Refused keys in a fallback of 300,000 events with a later TTL | 6 to 11 s | 0.8 and 1.8 s |
+| State at the memory limit with a TTL of 40 s | Input stays paused | Input resumes, and the counts are exact |
+
+The differential check of fallbacks compares every key's log of calls before and after the fault. It was written for the replay clocks, so it keeps 8 s or more of input unsaved, by a long `checkpoint.save-interval` or a store outage.
+In that form it still reports what T3 permits: later processing times, timeouts that come later or never, and keys that an event renews instead of following their expiry. Its two patterns of timers that are deleted in time differ in nothing but those times.
+With the default interval, and a fault that follows the next saved checkpoint, all keys were equal in all 13 rounds of its six variants.

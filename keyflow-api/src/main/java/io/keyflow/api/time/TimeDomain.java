@@ -7,7 +7,7 @@ public enum TimeDomain {
    */
   EVENT_TIME,
   /**
-   * The cluster's wall clock. After an interruption, a timer fires once the input up to its
+   * The cluster's wall clock. While the job is behind, a timer fires once the input up to its
    * timestamp has been applied.
    */
   PROCESSING_TIME

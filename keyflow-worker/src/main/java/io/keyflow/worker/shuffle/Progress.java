@@ -10,9 +10,9 @@ import static java.util.concurrent.TimeUnit.NANOSECONDS;
  *     (R2). Never reverts within an epoch
  * @param readUpToNanos all input that existed at this time, on this worker's monotonic clock,
  *     precedes the element (Q3). Possibly {@link #UNKNOWN_TIME} or {@link #NO_INPUT}
- * @param dueMillis the cluster time up to which processing-time timers may fire after an
- *     interruption (T1). It is like {@code readUpToNanos}, but requires a confirmation in this
- *     epoch, covers the timers of earlier stages, and omits what has stalled
+ * @param dueMillis the cluster time up to which processing-time timers may fire while a task is
+ *     behind (T1). It is like {@code readUpToNanos}, but requires a confirmation in this epoch,
+ *     covers the timers of earlier stages, and omits what has stalled
  */
 public record Progress(Watermark eventTime, boolean isCaughtUp, long readUpToNanos, long dueMillis)
     implements StreamElement {

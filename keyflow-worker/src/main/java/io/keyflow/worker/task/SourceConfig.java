@@ -55,7 +55,7 @@ public record SourceConfig(
     @Setting(
             defaultValue = "30s",
             description =
-                "After a start, a recovery or a handoff, processing-time timers wait for the input. They wait this long for a partition that does not advance, or for a held key of an earlier stage.")
+                "After an interruption or a lag of over 1 s, processing-time timers wait for the input. They wait this long for a partition that does not advance, or for a held key of an earlier stage.")
         Duration maxTimerDelay,
     @Setting(
             defaultValue = "256MiB",

@@ -207,12 +207,48 @@ class DataflowTimerRecoveryTest {
   void firesTimersOnTimeOnceItHasCaughtUp() {
     long deadline = startJobWithTimers();
     cluster.startAttempt(cluster.workers.reversed());
-    runForSeconds(1);
+    cluster.advanceMillis(deadline - 600 - cluster.events.getWallMillis());
     cluster.source.stallSplit(1);
+
+    cluster.advanceMillis(620);
+
+    assertThat(readTimeouts()).containsExactly(WITH_STATE, WITH_STATE);
+  }
+
+  @Test
+  void firesTimersOnTimeBehindAKeyThatFailsAfterTheCatchUp() {
+    long deadline = startJobWithTimers();
+    isFirstStageFailing = true;
+    appendEvent(1, KEY, "other", 0);
 
     cluster.advanceMillis(deadline + 20 - cluster.events.getWallMillis());
 
     assertThat(readTimeouts()).containsExactly(WITH_STATE, WITH_STATE);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"delete", "delete-later"})
+  void waitsForTheInputAfterAPauseWithoutARecovery(String operation) {
+    long deadline = startJobWithTimers();
+    appendEvent(1, KEY, operation, deadline);
+
+    cluster.events.skipTime(Duration.ofSeconds(2 * MAX_DELAY_SECONDS));
+    runForSeconds(2);
+
+    assertThat(readTimeouts()).containsExactly(1L, WITH_STATE);
+  }
+
+  @Test
+  void waitsForTheInputInAnOutageOfTheSourceWithoutARecovery() {
+    long deadline = startJobWithTimers();
+    cluster.source.setFailure(new IOException("no broker"));
+    appendEvent(1, KEY, "delete", deadline);
+
+    runForSeconds(MAX_DELAY_SECONDS / 2);
+    cluster.source.setFailure(null);
+    runForSeconds(2);
+
+    assertThat(readTimeouts()).containsExactly(1L, WITH_STATE);
   }
 
   @Test

@@ -50,6 +50,9 @@ public final class TimeChecker {
   /** The error of the cluster time, and the resolution of the time up to which input is read. */
   private static final long TOLERANCE_MILLIS = 500;
 
+  /** The lag at which timers begin to wait, with its resolution and the clocks' errors. */
+  private static final long MAX_OVERTAKEN_MILLIS = 2000;
+
   /** What the checked calls of one key imply. */
   private static final class KeyHistory {
     final List<Call> calls = new ArrayList<>();
@@ -66,6 +69,8 @@ public final class TimeChecker {
   private final Map<String, Long> firstFailureMillisByKey = new HashMap<>();
   private final Set<String> coordinatorsWithClockJump = new HashSet<>();
   private final Map<Case, Long> caseCounts = new EnumMap<>(Case.class);
+
+  private boolean hasClockStopped;
 
   public TimeChecker(EventQueue events, InputProducer producer, Duration maxTimerDelay) {
     this.events = events;
@@ -97,6 +102,11 @@ public final class TimeChecker {
 
   public void recordCoordinatorClockJump(String host) {
     coordinatorsWithClockJump.add(host);
+  }
+
+  /** A worker whose clock has stopped cannot tell that it is behind. */
+  public void recordClockStop() {
+    hasClockStopped = true;
   }
 
   void recordAttemptStart() {
@@ -214,6 +224,15 @@ public final class TimeChecker {
           () -> "T2: %s precedes its timestamp %d".formatted(call, deadline));
     }
     long startMillis = findAttemptStartMillis(call);
+    // Without a new attempt, timers wait for no held key, and no split stalls for 30 s in these
+    // runs.
+    long awaitedMillis =
+        firstFailureMillisByKey.containsKey(event.key())
+                || hasClockStopped
+                || maxTimerDelay.toSeconds() < 30
+                || !isClusterTimeTrue()
+            ? startMillis
+            : Math.max(startMillis, call.callMillis() - MAX_OVERTAKEN_MILLIS);
     if (mayBeHeldAtSource(event)
         || call.callMillis()
                 - Math.min(
@@ -225,11 +244,11 @@ public final class TimeChecker {
       events.checkInvariant(
           later.split() != event.split()
               || later.offset() <= event.offset()
-              || later.timeMillis() >= Math.min(deadline, startMillis)
+              || later.timeMillis() >= Math.min(deadline, awaitedMillis)
               || mayBeHeldAtSource(later),
           () ->
-              "T1: %s precedes %s, which deletes the timer and precedes the attempt's start at %d"
-                  .formatted(call, later, startMillis));
+              "T1: %s precedes %s, which deletes the timer and precedes %d"
+                  .formatted(call, later, awaitedMillis));
     }
   }
 

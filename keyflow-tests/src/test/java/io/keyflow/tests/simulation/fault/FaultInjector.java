@@ -305,6 +305,7 @@ public record FaultInjector(SimulatedCluster cluster) {
     for (SimulatedWorker worker : cluster.getWorkers()) {
       if (worker.getMachineIndex() == machineIndex) {
         worker.stopClockFor(duration);
+        cluster.getTimeChecker().recordClockStop();
         SimulatedClock clock = worker.getProcess().getClock();
         cluster.getEvents().schedule(duration, () -> clock.setWallOffset(duration.negated()));
         cluster

@@ -101,7 +101,7 @@ final class StageClocks {
         || clusterMillis <= processingMillis - MIN_BACKWARD_STEP_MILLIS) {
       processingMillis = clusterMillis;
     }
-    dueMillis = isStateFull ? processingMillis : timerGate.getDueMillis(processingMillis);
+    dueMillis = isStateFull ? processingMillis : timerGate.advanceDueMillis(processingMillis);
     operator.advanceProcessingTime(processingMillis, dueMillis);
     long nowNanos = clock.getElapsedNanos();
     long jobMillis = jobClock.convertToJobMillis(nowNanos);

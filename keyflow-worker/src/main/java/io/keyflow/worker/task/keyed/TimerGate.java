@@ -6,9 +6,9 @@ import io.keyflow.worker.shuffle.Progress;
 import java.time.Duration;
 
 /**
- * Keeps a task's processing-time timers behind its input from the start of an epoch until the task
- * has caught up (T1). An event that was in the input before a timer's timestamp thus precedes that
- * timer, however long the job was interrupted.
+ * Keeps a task's processing-time timers behind its input, from the start of an epoch or a lag of
+ * over a second until the task has caught up (T1). An event that was in the input before a timer's
+ * timestamp thus precedes that timer, however long the job was interrupted.
  *
  * <p>Thread ownership: the keyed task's thread. Times in milliseconds are cluster times.
  */
@@ -16,6 +16,7 @@ final class TimerGate {
   /** A task with at most this lag has caught up, once it has applied the input of that moment. */
   private static final long MAX_CAUGHT_UP_LAG_MILLIS = 500;
 
+  private static final long MAX_OPEN_LAG_MILLIS = 1000;
   private static final long NOT_BLOCKED = Long.MAX_VALUE;
 
   private final long maxDelayNanos;
@@ -30,16 +31,20 @@ final class TimerGate {
   }
 
   /** Records a {@link Progress#dueMillis} of the task's input. */
-  void advanceInput(long dueMillis, long nowMillis) {
-    inputMillis = dueMillis;
-    if (dueMillis >= nowMillis - MAX_CAUGHT_UP_LAG_MILLIS) {
+  void advanceInput(long newInputMillis, long nowMillis) {
+    inputMillis = newInputMillis;
+    if (inputMillis >= nowMillis - MAX_CAUGHT_UP_LAG_MILLIS) {
       openingMillis = Math.min(openingMillis, nowMillis);
     }
-    isOpen |= dueMillis >= openingMillis;
+    isOpen |= inputMillis >= openingMillis;
   }
 
   /** Returns the time up to which timers are due. */
-  long getDueMillis(long nowMillis) {
+  long advanceDueMillis(long nowMillis) {
+    if (inputMillis < nowMillis - MAX_OPEN_LAG_MILLIS) {
+      isOpen = false;
+      openingMillis = Long.MAX_VALUE;
+    }
     return isOpen ? nowMillis : Math.min(inputMillis, nowMillis);
   }
 
@@ -47,8 +52,8 @@ final class TimerGate {
    * Returns the {@link Progress#dueMillis} for later stages, which precedes the output of this
    * task's remaining timers.
    *
-   * @param isBlocked whether the task has calls that it cannot make now, such as held events. Later
-   *     stages wait for those for at most the maximum delay
+   * @param isBlocked whether the task has calls that it cannot make now, such as held events. If
+   *     that begins while it catches up, later stages wait for at most the maximum delay
    */
   long computeOutputMillis(long nextTimerMillis, boolean isBlocked, long nowNanos) {
     if (!isBlocked) {
@@ -57,6 +62,8 @@ final class TimerGate {
           nextTimerMillis > inputMillis || nextTimerMillis == Long.MAX_VALUE
               ? inputMillis
               : Math.max(nextTimerMillis, Long.MIN_VALUE + 1) - 1;
+    } else if (isOpen && blockedSinceNanos == NOT_BLOCKED) {
+      outputMillis = inputMillis;
     } else {
       blockedSinceNanos = Math.min(blockedSinceNanos, nowNanos);
       outputMillis = nowNanos - blockedSinceNanos >= maxDelayNanos ? inputMillis : outputMillis;

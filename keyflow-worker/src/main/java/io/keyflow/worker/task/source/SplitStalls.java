@@ -14,7 +14,7 @@ import java.util.List;
  * split is stalled, and not awaited, while it has not advanced for the maximum delay.
  *
  * <p>A reader may deliver one split's whole backlog before another's first record. So no split
- * stalls while the task reads the backlog with which the epoch has started.
+ * stalls while the task reads the backlog from before the epoch or before a long wait.
  *
  * <p>Thread ownership: the source task's thread. All times are on the monotonic clock.
  */
@@ -23,6 +23,12 @@ final class SplitStalls {
    * Shorter waits for later tasks count, or a busy job would keep timers waiting for a dead split.
    */
   private static final long MIN_EXCLUDED_WAIT_NANOS = 1_000_000_000;
+
+  /**
+   * A longer time between two steps is mostly a pause of the process, in which no split could
+   * advance.
+   */
+  private static final long MAX_COUNTED_GAP_NANOS = 5_000_000_000L;
 
   private static final long MIN_STORED_STALL_NANOS = 1_000_000_000;
   private static final long NO_WAIT = Long.MAX_VALUE;
@@ -35,7 +41,9 @@ final class SplitStalls {
   /** The stalls that a handoff has passed on, until each split advances. */
   private final long[] inheritedNanos;
 
+  private long backlogEndNanos;
   private long backlogAdvanceNanos;
+  private long lastCallNanos;
 
   /** The time from which the present wait for later tasks is excluded. */
   private long exclusionStartNanos = NO_WAIT;
@@ -57,7 +65,9 @@ final class SplitStalls {
     advanceNanos = new long[splitCount];
     Arrays.fill(readUpToNanos, Progress.UNKNOWN_TIME);
     Arrays.fill(advanceNanos, nowNanos);
+    backlogEndNanos = nowNanos;
     backlogAdvanceNanos = nowNanos;
+    lastCallNanos = nowNanos;
   }
 
   /**
@@ -69,31 +79,25 @@ final class SplitStalls {
    *     nothing
    */
   void addSample(int index, long offset, long timeNanos, boolean hasKnownEnd, long nowNanos) {
+    excludeWaits(nowNanos);
     boolean hasReadRecords = hasKnownEnd && offset != offsets[index];
     if (hasReadRecords || timeNanos > readUpToNanos[index]) {
       advanceNanos[index] = nowNanos;
       inheritedNanos[index] = 0;
     }
-    if (hasReadRecords && readUpToNanos[index] == Progress.UNKNOWN_TIME) {
+    if (hasReadRecords && readUpToNanos[index] < backlogEndNanos) {
       backlogAdvanceNanos = nowNanos;
     }
     offsets[index] = offset;
     readUpToNanos[index] = timeNanos;
   }
 
-  /**
-   * Excludes the time for which the task has waited, because later tasks or the store were slow.
-   */
   void beginStep(long nowNanos) {
-    if (nowNanos > exclusionStartNanos) {
-      long durationNanos = nowNanos - exclusionStartNanos;
-      backlogAdvanceNanos += durationNanos;
-      Arrays.setAll(advanceNanos, index -> advanceNanos[index] + durationNanos);
-      exclusionStartNanos = nowNanos;
-    }
+    excludeWaits(nowNanos);
   }
 
   void endStep(boolean isBackpressured, long nowNanos) {
+    excludeWaits(nowNanos);
     exclusionStartNanos =
         isBackpressured
             ? Math.min(exclusionStartNanos, nowNanos + MIN_EXCLUDED_WAIT_NANOS)
@@ -120,7 +124,21 @@ final class SplitStalls {
     return stallNanos < MIN_STORED_STALL_NANOS ? 0 : NANOSECONDS.toMillis(stallNanos);
   }
 
+  /** Excludes the time in which the task was paused, or has waited for later tasks or the store. */
+  private void excludeWaits(long nowNanos) {
+    long durationNanos =
+        nowNanos - Math.min(exclusionStartNanos, lastCallNanos + MAX_COUNTED_GAP_NANOS);
+    lastCallNanos = nowNanos;
+    if (durationNanos > 0) {
+      backlogEndNanos = nowNanos;
+      backlogAdvanceNanos += durationNanos;
+      Arrays.setAll(advanceNanos, index -> advanceNanos[index] + durationNanos);
+      exclusionStartNanos = exclusionStartNanos == NO_WAIT ? NO_WAIT : nowNanos;
+    }
+  }
+
   private long computeStallNanos(int index, long nowNanos) {
+    excludeWaits(nowNanos);
     return inheritedNanos[index] + nowNanos - Math.max(backlogAdvanceNanos, advanceNanos[index]);
   }
 }

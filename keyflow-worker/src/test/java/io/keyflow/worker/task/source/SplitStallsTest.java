@@ -28,14 +28,18 @@ class SplitStallsTest {
     addLiveSample(101);
     assertThat(isWaitingAt(102)).isTrue();
 
-    addLiveSample(102 + MAX_DELAY_SECONDS);
+    for (int second = 103; second <= 102 + MAX_DELAY_SECONDS; second++) {
+      addLiveSample(second);
+    }
     assertThat(stalls.computeReadUpToNanos(SECONDS.toNanos(102 + MAX_DELAY_SECONDS)))
         .isEqualTo(SECONDS.toNanos(102 + MAX_DELAY_SECONDS));
   }
 
   @Test
   void doesNotAwaitABacklogWithoutAKnownEnd() {
-    stalls.addSample(0, 1000, Progress.UNKNOWN_TIME, false, SECONDS.toNanos(MAX_DELAY_SECONDS));
+    for (int second = 1; second <= MAX_DELAY_SECONDS; second++) {
+      stalls.addSample(0, second, Progress.UNKNOWN_TIME, false, SECONDS.toNanos(second));
+    }
 
     assertThat(isWaitingAt(MAX_DELAY_SECONDS)).isFalse();
   }
@@ -46,6 +50,10 @@ class SplitStallsTest {
     stalls.beginStep(SECONDS.toNanos(100));
 
     assertThat(isWaitingAt(100)).isTrue();
+    stalls.endStep(false, SECONDS.toNanos(100));
+    for (int second = 101; second < 100 + MAX_DELAY_SECONDS; second++) {
+      stalls.beginStep(SECONDS.toNanos(second));
+    }
     assertThat(isWaitingAt(100 + MAX_DELAY_SECONDS)).isFalse();
   }
 
