@@ -21,7 +21,7 @@ A disk ID cannot reveal an old copy of a disk. It reveals a new one, which there
 
 ## A change on Ratis 3.3.1
 
-These findings are from its source.
+Unless noted, these findings are from its source.
 
 | Finding | Decision |
 |---|---|
@@ -29,6 +29,7 @@ These findings are from its source.
 | A member outside either set of its configuration stays in `STARTING` and refuses votes until a leader reaches it. With one of three dead, the joint configuration needs that vote | `RatisServer` starts it as a follower, by reflection |
 | A candidate outside its configuration shuts its server down, a leader tells unknown candidates to do so, and a sole voter elects itself without a request | `ElectionGuard` pauses elections instead of filtering them, and the filter clears that reply |
 | After a snapshot, the next append removes the snapshot's configuration if its index is higher, so an older one applies | No election while Ratis's voters contradict the applied configuration |
+| A repeated append makes a follower forget any later configuration, whose entry stays in its log. `FollowerAppendTest` shows it. It may explain one run in which three of four members elected nobody for 5 s, shortly after one of them had been paused | Such an append reaches Ratis as a heartbeat |
 | The first address for a name is permanent, and so is a follower's record on the leader | Names are never reused |
 | A leader checks its staging timeout only when it has been idle for an election timeout. Keyflow's never is, so a dead new member blocked its own cancellation and every transfer. A test on real processes found this, not the reading | Each of those requests first fails the staging |
 | A leader that removes itself closes its server | It transfers the leadership first |

@@ -6,6 +6,7 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto.AppendResult;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
 import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.protocol.TermIndex;
 import org.apache.ratis.server.raftlog.RaftLog;
@@ -35,6 +36,36 @@ record FollowerLog(RaftServer.Division division) {
       confirmedReply.complete(reply);
     }
     return confirmedReply;
+  }
+
+  /**
+   * Returns whether {@code request} only repeats entries that precede the latest configuration.
+   * Ratis would keep that configuration's entry, but return to an earlier one.
+   */
+  boolean wouldLoseConfiguration(AppendEntriesRequestProto request) {
+    TermIndex lastEntry = TermIndex.valueOf(request.getEntriesList().getLast());
+    return lastEntry.getIndex() < division.getRaftConf().getLogEntryIndex()
+        && division.getRaftLog().contains(lastEntry);
+  }
+
+  /** Passes repeated entries to Ratis as a heartbeat, and replies as if it had appended them. */
+  CompletableFuture<AppendEntriesReplyProto> acknowledgeEntries(AppendEntriesRequestProto request)
+      throws IOException {
+    TermIndex lastEntry = TermIndex.valueOf(request.getEntriesList().getLast());
+    return division
+        .getRaftServer()
+        .appendEntriesAsync(
+            request.toBuilder().clearEntries().setPreviousLog(lastEntry.toProto()).build())
+        .thenApply(
+            reply -> {
+              AppendEntriesReplyProto.Builder converted = reply.toBuilder().setIsHearbeat(false);
+              if (reply.getResult() == AppendResult.SUCCESS) {
+                converted
+                    .setMatchIndex(lastEntry.getIndex())
+                    .setNextIndex(lastEntry.getIndex() + 1);
+              }
+              return converted.build();
+            });
   }
 
   boolean hasQueuedEntries() {

@@ -53,6 +53,9 @@ final class MemberAdmission {
                 .toList());
       }
       Optional<String> exclusion = members.findExclusion();
+      if (members.isBound() && !exclusion.equals(waitReason)) {
+        exclusion.ifPresent(LOG::warn);
+      }
       waitReason =
           exclusion.isPresent() || gate.isOpen()
               ? exclusion.map(

@@ -46,7 +46,7 @@ record RequestFilter(
         server,
         this::checkSender,
         (@Nullable Object request, Callable<@Nullable Object> delivery) ->
-            sequencer.deliverRequest(request, () -> deliverInbound(request, delivery)));
+            sequencer.deliverRequest(request, () -> deliverInbound(server, request, delivery)));
   }
 
   RaftServerRpc filterOutbound(RaftServerRpc transport) {
@@ -54,7 +54,8 @@ record RequestFilter(
   }
 
   private @Nullable Object deliverInbound(
-      @Nullable Object request, Callable<@Nullable Object> delivery) throws Exception {
+      RaftServer server, @Nullable Object request, Callable<@Nullable Object> delivery)
+      throws Exception {
     checkGate(request);
     if (request instanceof RequestVoteRequestProto vote && !vote.getPreVote()) {
       checkCandidate(vote);
@@ -63,8 +64,13 @@ record RequestFilter(
       checkCandidate(vote);
       return reply;
     }
+    if (request instanceof AppendEntriesRequestProto append && append.getEntriesCount() > 0) {
+      var log = new FollowerLog(server.getDivision(RaftMemberConfig.GROUP_ID));
+      return log.wouldLoseConfiguration(append)
+          ? log.acknowledgeEntries(append)
+          : elections.deliverWrite(delivery);
+    }
     return request instanceof InstallSnapshotRequestProto
-            || (request instanceof AppendEntriesRequestProto append && append.getEntriesCount() > 0)
         ? elections.deliverWrite(delivery)
         : delivery.call();
   }

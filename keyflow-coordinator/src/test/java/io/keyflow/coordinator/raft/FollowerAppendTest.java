@@ -21,6 +21,7 @@ import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto.AppendResult;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
 import org.apache.ratis.proto.RaftProtos.InstallSnapshotRequestProto;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
+import org.apache.ratis.proto.RaftProtos.RaftPeerRole;
 import org.apache.ratis.proto.RaftProtos.RaftRpcRequestProto;
 import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
 import org.apache.ratis.proto.RaftProtos.StateMachineLogEntryProto;
@@ -202,6 +203,34 @@ class FollowerAppendTest extends RaftGroupFixture {
     assertThat(segmentCount).isGreaterThan(5);
     assertThat(forcedPaths.stream().filter(path -> path.endsWith("/current")).count())
         .isEqualTo(segmentCount);
+  }
+
+  @Test
+  void keepsItsLatestConfigurationWhenEarlierEntriesAreRepeated() throws IOException {
+    flushPermit.complete(true);
+    appendEntries(0, 1).join();
+    var request =
+        AppendEntriesRequestProto.newBuilder()
+            .setServerRequest(createHeader(LEADER_INDEX))
+            .setLeaderTerm(1)
+            .setLeaderCommit(-1)
+            .setPreviousLog(TermIndex.valueOf(1, 1).toProto());
+    var voters = request.addEntriesBuilder().setTerm(1).setIndex(2).getConfigurationEntryBuilder();
+    IntStream.range(0, 2)
+        .forEach(
+            index ->
+                voters
+                    .addPeersBuilder()
+                    .setId(getPeerId(index).toByteString())
+                    .setStartupRole(RaftPeerRole.FOLLOWER));
+    follower.appendEntriesAsync(request.build()).join();
+
+    AppendEntriesReplyProto reply = appendEntries(1, 1).join();
+
+    assertThat(member.getDivision().getRaftConf().getAllPeers()).hasSize(2);
+    assertThat(reply.getResult()).isEqualTo(AppendEntriesReplyProto.AppendResult.SUCCESS);
+    assertThat(reply.getMatchIndex()).isEqualTo(1);
+    assertThat(reply.getIsHearbeat()).isFalse();
   }
 
   private CompletableFuture<AppendEntriesReplyProto> appendEntries(long firstIndex, long lastIndex)
