@@ -77,7 +77,8 @@ public final class SimulatedCoordinator {
             bindings,
             store,
             ClusterLocation.newBuilder()
-                .addCoordinators("coordinator-0")
+                .addAllCoordinators(
+                    sections.cluster().coordinators().stream().map(Object::toString).toList())
                 .setStore("simulated")
                 .build());
     warmUp = new LeaderWarmUp(config, process, deployment, stateMachine::getMetadata);
