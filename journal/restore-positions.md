@@ -39,6 +39,10 @@ Input is now checked before the state is read, so a refusal no longer waits for 
 The comparison of rejected records (`SkippedInput`, `KeptRecords`, `RepeatedRejections`) was to be replaced by generations: each restore would mark all later records as ambiguous. That was not done.
 The released documents promise that records of skipped input stay replayable, and that those which are read again do not. Generations would leave that decision to the operator after every restore.
 
+A restore of the latest checkpoint first saves what the workers have read. After a refused upgrade, as for a renamed mirror, the log still showed their attempt, and the restore waited a minute for workers that had ended. It no longer asks them.
+
+A test that slows down the verification of a takeover must delay the reads of `.log` and `.snapshot` objects too. If it delays only `.data`, the takeover has already succeeded when its delay begins.
+
 ## Tiered storage
 
 The reader validates a position by fetching the record before it, which for an idle partition can be only in tiered storage. Falling back to the leader epochs after any failed fetch would miss a restored

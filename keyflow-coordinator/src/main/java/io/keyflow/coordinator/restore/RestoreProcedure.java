@@ -281,7 +281,7 @@ public final class RestoreProcedure {
     private RestoreResult importState(CheckpointStore source, InputPlan input) throws IOException {
       claimStore();
       publishRemainingOutput(plan.selectPublication(input));
-      if (plan.savesLiveState() && MetadataQueries.isServing(operations.getMetadata())) {
+      if (plan.savesLiveState() && mayHaveLiveState()) {
         // A job that cannot take the checkpoint is still restored.
         progress.startPhase("taking a checkpoint");
         CompletableFuture<?> checkpoint =
@@ -303,6 +303,13 @@ public final class RestoreProcedure {
       return new StateImport(context, plan, source, supplier)
           .importCheckpoint(
               plan.computeMinCheckpointId(input.getManifest(), clusterId, getWallMillis()));
+    }
+
+    /** After a refused upgrade, the log still shows the last attempt, whose workers have ended. */
+    private boolean mayHaveLiveState() {
+      return MetadataQueries.isServing(operations.getMetadata())
+          && operations.getStatus().join().waitReasons().stream()
+              .noneMatch(reason -> reason.code() == WaitReason.Code.JOB_INCOMPATIBLE);
     }
 
     private void claimStore() throws IOException {
