@@ -36,11 +36,23 @@ Two counterexamples were errors of the model: it took an entry for committed in 
 
 | Model | Members | States |
 |---|---|---|
-| `lease-membership` | From 1, four changes; from 3, two changes among 4; among 5; from 5 | 1.6, 6.6, 33 and 7.6 million. The first two were measured before the reduction by symmetry |
+| `lease-membership` | From 1, four changes; from 3, two changes among 4; among 5; from 5 | 1.6, 2.1, 33 and 7.6 million |
 | `startup-gate` | 3 with three terms; 5; 3 to 4; 4 to 3; 4 to 5; 5 to 4 | 0.2, 1.4, 0.5, 0.6, 11 and 11 million |
 
 The gate's model has one restarting member, two candidates, two terms and one change. Five members with three terms exceeded 3.5 GB at 14 million states, without a violation.
 A first lease model with both workers' grants and each report as state exceeded 3 GB for four members.
+
+## On real processes
+
+`keyflow chaos` with 3 workers, 1,000 scans/s and 200 queries/s, on 4 cores of a machine with a load average of 70 to 120:
+
+| Coordinators | Steps | Longest wait of a key |
+|---|---|---|
+| 3 | 6 without a crash | 16 to 68 ms in five. The first failed its limit with a wait of 3.0 s, which began 2 s before the step and 25 s before its change, just after the cluster's start |
+| 3 | 2 with an old disk during the change | 34 and 73 ms |
+| 5 | 3 without a crash; 1 with the leader's old disk during the change; a restart beside a lost member | 29 to 76 ms; 526 ms; 47 ms |
+
+None of these steps caused a rollback.
 
 ## Finding the members
 
@@ -50,4 +62,5 @@ A first lease model with both workers' grants and each report as state exceeded 
 | Whether to trust that record | Only if it lists an address that the worker knows, as a present or former member | With any record, a test cluster's worker with the wrong `checkpoint.uri` joins production whenever its own coordinators are down. The cluster ID does not tell a copy from its original |
 | A seed that is another name of a member | The member names itself, and the worker keeps that one connection | Always using the advertised address breaks a worker behind a proxy. Using both makes each connection replace the other |
 | A running client | `KF.COORDINATORS` every 5 s, to a worker that has just replied | In the location table, the list would reach a client only with the next move |
+| Removed members that form a new cluster on empty disks | A worker joins it | Preferring the store's owner would keep workers from the new cluster that `keyflow restore` needs after a lost log |
 | A client's removed seed | It is dropped | A seed may introduce another cluster, so a reused address would silently give that cluster's answers |

@@ -3,6 +3,7 @@ package io.keyflow.tests.operations;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import io.keyflow.cli.admin.AdminClient;
 import io.keyflow.cli.admin.ClusterAccess;
 import io.keyflow.cli.init.ClusterCredentials;
 import io.keyflow.cli.local.LocalCluster;
@@ -51,7 +52,9 @@ class CoordinatorDiscoveryIT {
       assertThat(runThrough(worker, "coordinators", "list").assertSuccess())
           .contains(successor.respAddress())
           .doesNotContain(original.respAddress());
-      assertThat(cluster.awaitStatus(_ -> true).required("attempt").asLong()).isOne();
+      try (var admin = new AdminClient(cluster.getAccess())) {
+        assertThat(admin.getStatus().required("attempt").asLong()).isOne();
+      }
 
       // The worker has another address, and only the original in cluster.coordinators.
       processes.replaceWorker(worker.name());
