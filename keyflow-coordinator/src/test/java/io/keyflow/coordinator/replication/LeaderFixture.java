@@ -96,7 +96,9 @@ final class LeaderFixture implements ReplicatedLog, CoordinatorGroup, LeaderServ
                 Map.of("input", source.createNodeView(new FaultPeriod(events))),
                 SinkBindings.bindConnectors(Map.of()),
                 store,
-                ClusterLocation.getDefaultInstance()),
+                ClusterLocation.newBuilder()
+                    .addCoordinators(getConfiguration().getMembers(0).getAddress())
+                    .build()),
             stateMachine,
             this,
             this,
