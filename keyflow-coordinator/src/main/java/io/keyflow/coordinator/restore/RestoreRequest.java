@@ -46,7 +46,8 @@ public record RestoreRequest(
           "--positions, --positions-at and --empty exclude each other");
     }
     if (positions != null && !hasValues(positions)) {
-      throw new IllegalArgumentException("--positions needs at least one position, and no null");
+      throw new IllegalArgumentException(
+          positions.isEmpty() ? "--positions has no position" : "positions contains null");
     }
     if (sources != null && (positionsAt == null || !hasValues(sources))) {
       throw new IllegalArgumentException("--source needs --positions-at and a source name");

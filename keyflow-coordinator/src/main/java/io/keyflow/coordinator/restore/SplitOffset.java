@@ -17,7 +17,12 @@ public record SplitOffset(String source, String partition, long offset) {
   /** Converts {@code json} without coercion, so that an offset such as 1.5 is refused. */
   @JsonCreator(mode = JsonCreator.Mode.DELEGATING)
   public static SplitOffset parseJson(JsonNode json) {
-    if (!json.isObject() || !Set.copyOf(json.propertyNames()).equals(Set.copyOf(FIELD_NAMES))) {
+    if (!json.isObject()) {
+      throw new IllegalArgumentException(
+          "the position has the type %s, expected one object on each line"
+              .formatted(json.getNodeType()));
+    }
+    if (!Set.copyOf(json.propertyNames()).equals(Set.copyOf(FIELD_NAMES))) {
       throw new IllegalArgumentException(
           "the position has the fields %s, expected an object with %s"
               .formatted(json.propertyNames(), FIELD_NAMES));

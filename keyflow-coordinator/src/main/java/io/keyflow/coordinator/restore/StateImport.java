@@ -165,7 +165,8 @@ final class StateImport implements CheckpointImporter {
         restored.getClusterId().equals(restore.findLostCluster().orElse(clusterId))
             && !SavepointMarkers.isMarkerMissing(store, restored),
         replacedInput,
-        restore.rereadsInput()
+        // Only the sources tell whether a given position follows a truncation.
+        restore.rereadsInput() || restore.request().replacesPositions()
             ? ReplacedPositions.repairPositions(
                 replacedInput, input.repair().manifest().getInput().getSplitsList(), sources)
             : input.repair(),

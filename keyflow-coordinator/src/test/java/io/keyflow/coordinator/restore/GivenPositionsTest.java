@@ -95,6 +95,17 @@ class GivenPositionsTest {
   }
 
   @Test
+  void savepointUndoesAMoveToALowerOffset() throws IOException {
+    cluster.restoreState(requestOffsets(null, "1=2"));
+
+    RestoreResult result =
+        cluster.restoreState(RestoreScenario.requestSavepoint("savepoint", false));
+
+    assertThat(result.skippedInput()).isEmpty();
+    assertThat(listPositions()).containsExactly("events-0 original 10", "events-1 original 10");
+  }
+
+  @Test
   void movesOnePartitionOfTheLatestCheckpoint() throws IOException {
     cluster.restoreState(requestOffsets(null, "1=11"));
 
