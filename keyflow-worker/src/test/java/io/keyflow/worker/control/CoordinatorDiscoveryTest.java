@@ -8,6 +8,7 @@ import io.keyflow.protocol.control.CoordinatorAnnouncement;
 import io.keyflow.protocol.control.CoordinatorMessage;
 import io.keyflow.protocol.coordinators.CoordinatorConfiguration;
 import io.keyflow.routing.Endpoint;
+import io.keyflow.testsupport.runtime.ScriptedPeer;
 import io.keyflow.testsupport.runtime.ScriptedPeer.AcceptedConnection;
 import java.time.Duration;
 import java.util.List;
@@ -20,14 +21,19 @@ class CoordinatorDiscoveryTest {
     var worker = new WorkerFixture();
     List<AcceptedConnection> connections = Stream.of(0, 1, 2).map(worker::getConnection).toList();
 
+    var advertised =
+        new ScriptedPeer(
+            worker.events,
+            worker.network,
+            new NodeAddress("internal-2", 7000).getInternalEndpoint());
+
     for (int index = 0; index < 3; index++) {
       announce(worker, index, createConfiguration(1, "internal-0", "internal-1", "internal-2"));
     }
-    long openedCount = worker.network.getOpenedConnectionCount();
     worker.advanceTime(Duration.ofSeconds(1));
 
     assertThat(connections).noneMatch(AcceptedConnection::isClosed);
-    assertThat(worker.network.getOpenedConnectionCount()).isEqualTo(openedCount);
+    assertThat(advertised.getLatestConnection().isClosed()).isTrue();
   }
 
   @Test
