@@ -20,9 +20,8 @@ class FallbackScenarioTest extends SimulationScenario {
   private static final Duration TIMEOUT = Duration.ofSeconds(1);
 
   @ParameterizedTest
-  @ValueSource(strings = {"source", "partition", "function"})
-  void refusesQueriesWhileTheInputOfTheDiscardedCheckpointIsOutOfReach(String failingPart) {
-    startAheadOfDurableCheckpoint(Map.of("source.replay-buffer-size", "0B"));
+  @CsvSource({"source, true", "partition, true", "function, true", "source, false", "partition, false", "function, false"})
+  void refusesQueriesWhileTheInputOfTheDiscardedCheckpointIsOutOfReach(String failingPart, boolean hasLog) { startAheadOfDurableCheckpoint(hasLog, Map.of("source.replay-buffer-size", "0B"));
     var outage =
         switch (failingPart) {
           case "source" -> cluster.getSource().getOutage();
@@ -52,7 +51,7 @@ class FallbackScenarioTest extends SimulationScenario {
   @ParameterizedTest
   @CsvSource({"1KiB, 15", "8MiB, 15", "1KiB, 30", "8MiB, 30"})
   void waitsForASlowReplayThatAdvances(String bufferSize, long recordCostMillis) {
-    startAheadOfDurableCheckpoint(Map.of("shuffle.buffer-size", bufferSize));
+    startAheadOfDurableCheckpoint(false, Map.of("shuffle.buffer-size", bufferSize));
     cluster
         .getWorkers()
         .forEach(worker -> worker.setRecordCost(Duration.ofMillis(recordCostMillis)));
@@ -62,9 +61,7 @@ class FallbackScenarioTest extends SimulationScenario {
     driver.verifyFinalState();
   }
 
-  @Test
-  void servesNothingOlderThanTheDiscardedCheckpointIfConfigured() {
-    startAheadOfDurableCheckpoint(
+  @ParameterizedTest @ValueSource(booleans = {true, false}) void servesNothingOlderThanTheDiscardedCheckpointIfConfigured(boolean hasLog) { startAheadOfDurableCheckpoint(hasLog, 
         Map.of("source.replay-buffer-size", "0B", "source.serve-while-behind", "false"));
     cluster.getSource().getOutage().activateFor(OUTAGE);
 
@@ -128,8 +125,7 @@ class FallbackScenarioTest extends SimulationScenario {
     driver.verifyFinalState();
   }
 
-  private void startAheadOfDurableCheckpoint(Map<String, String> settings) {
-    startCluster(6, 1, disableLog(settings));
+  private void startAheadOfDurableCheckpoint(boolean hasLog, Map<String, String> settings) { startCluster(6, 1, configureLog(hasLog, settings));
     runForSeconds(6);
   }
 

@@ -305,7 +305,7 @@ class HealthScenarioTest extends SimulationScenario {
 
   private void assertRemovedAsUnhealthy(SimulatedWorker worker, String expectedCause) {
     Duration gap = waitForRemoval(worker, expectedCause);
-    assertThat(gap.plus(driver.waitForCheckpoint())).isLessThan(MAX_CHECKPOINT_GAP);
+    assertThat(gap.plus(waitForSnapshot())).isLessThan(MAX_CHECKPOINT_GAP);
     assertOneWorkerIsQuarantined();
   }
 

@@ -64,7 +64,7 @@ class LeaseScenarioTest extends SimulationScenario {
         .blockPaths(
             (source, destination) -> source.equals(leader) && destination.equals("worker-1"),
             PERMANENT);
-    driver.waitForCheckpoint();
+    waitForSnapshot();
 
     assertThat(cluster.isServing()).isTrue();
     assertThat(cluster.getEventCount("lease_lapsed")).isZero();

@@ -151,9 +151,7 @@ class PausedWorkerScenarioTest extends SimulationScenario {
     assertThat(getAttempt()).as("the attempt during the pause").isOne();
   }
 
-  @Test
-  void waitsForPausedCopiesThatIncludeTheReaderOfADeletedSplit() {
-    startCluster(6, 1, NO_LOG);
+  @ParameterizedTest @ValueSource(booleans = {true, false}) void waitsForPausedCopiesThatIncludeTheReaderOfADeletedSplit(boolean hasLog) { startCluster(6, 1, configureLog(hasLog, Map.of()));
     runForSeconds(6);
     cluster.getSource().hideFirstSplit();
 

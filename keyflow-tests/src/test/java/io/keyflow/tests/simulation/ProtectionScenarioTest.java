@@ -246,7 +246,7 @@ class ProtectionScenarioTest extends SimulationScenario {
     cluster.getSource().addSplit();
     driver.waitUntil(
         () -> "the handoff to end", () -> cluster.getEventCount("handoff_completed") > 0);
-    driver.waitForCheckpoint();
+    waitForSnapshot();
 
     assertThat(cluster.getNetwork().getOpenedConnectionCount()).isEqualTo(connectionCount);
     assertThat(cluster.getWorkers().stream().map(cluster::getBackups)).isEqualTo(backups);

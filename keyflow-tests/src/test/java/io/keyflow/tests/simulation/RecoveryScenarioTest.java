@@ -211,7 +211,7 @@ class RecoveryScenarioTest extends SimulationScenario {
 
   @Test
   void waitsInsteadOfExceedingDeclaredMemory() {
-    startCluster(2, 1, disableLog(Map.of("worker.state-capacity", "100B")));
+    startCluster(2, 1, Map.of("worker.state-capacity", "100B"));
 
     getWorker(0).getProcess().killProcess();
     waitForReason(WaitReason.Code.INSUFFICIENT_MEMORY);

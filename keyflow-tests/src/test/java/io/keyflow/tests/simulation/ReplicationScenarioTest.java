@@ -62,9 +62,7 @@ class ReplicationScenarioTest extends SimulationScenario {
         .isLessThanOrEqualTo(allocatedBytes);
   }
 
-  @Test
-  void reportsAndPublishesNothingAsSavedUntilACheckpointIsDurable() {
-    startProtectedCluster(3, NO_LOG);
+  @ParameterizedTest @ValueSource(booleans = {true, false}) void reportsAndPublishesNothingAsSavedUntilACheckpointIsDurable(boolean hasLog) { startProtectedCluster(3, configureLog(hasLog, Map.of()));
     cluster.getWorkers().forEach(worker -> worker.getStore().getFullDisk().activateFor(PERMANENT));
     long durableId = getLatestCheckpointId();
     long replicatedId = getReplicatedCheckpointId();
@@ -212,8 +210,7 @@ class ReplicationScenarioTest extends SimulationScenario {
   }
 
   @Test
-  void continuesWithoutAnUnreachableBackupAndSeedsItAgain() {
-    startProtectedCluster(4, NO_LOG);
+  void continuesWithoutAnUnreachableBackupAndSeedsItAgain() { startProtectedCluster(4, Map.of());
     events.scheduleRepeatedly(
         () -> Duration.ofMillis(10),
         () -> assertThat(cluster.isServing() || !getWorker(0).getProcess().isAlive()).isTrue());
@@ -228,7 +225,7 @@ class ReplicationScenarioTest extends SimulationScenario {
     runForSeconds(5);
     long replicatedId = getReplicatedCheckpointId();
 
-    driver.waitForCheckpoint();
+    waitForSnapshot();
 
     ClusterStatus status = driver.getStatus();
     assertThat(status.replicatedCheckpointId()).isGreaterThan(replicatedId + 5);

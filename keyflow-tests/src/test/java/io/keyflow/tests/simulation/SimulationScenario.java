@@ -61,11 +61,13 @@ abstract class SimulationScenario {
     waitForSnapshot();
   }
 
-  /** Returns {@code settings} with {@link #NO_LOG}. */
-  static Map<String, String> disableLog(Map<String, String> settings) {
+  
+
+  /** Returns {@code settings} with the default checkpoint log, or without one. */
+  static Map<String, String> configureLog(boolean hasLog, Map<String, String> settings) {
     Map<String, String> merged = new HashMap<>(settings);
-    merged.putAll(NO_LOG);
-    return merged;
+if (!hasLog) { merged.putAll(NO_LOG); }
+return merged;
   }
 
   void createCluster(ClusterSpec spec) {
@@ -90,9 +92,9 @@ abstract class SimulationScenario {
   }
 
   /** Waits for a snapshot that completes after this call. */
-  void waitForSnapshot() {
+  Duration waitForSnapshot() {
     CheckpointId previousId = MetadataQueries.getLatestSnapshotId(cluster.getMetadata());
-    driver.waitUntil(
+    return driver.waitUntil(
         () -> "a snapshot after " + previousId,
         () -> MetadataQueries.getLatestSnapshotId(cluster.getMetadata()).isAfter(previousId));
   }

@@ -1,5 +1,7 @@
 package io.keyflow.tests.simulation;
 
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.keyflow.coordinator.operation.CoordinatorOperations;
@@ -14,9 +16,7 @@ import org.junit.jupiter.api.Test;
 class SlowStoreScenarioTest extends SimulationScenario {
   private final List<WaitReason.Code> reportedCodes = new ArrayList<>();
 
-  @Test
-  void completesACheckpointWhoseUploadOutlastsTheTimeout() {
-    startCluster(3, 1, disableLog(Map.of("checkpoint.timeout", "20s")));
+  @ParameterizedTest @ValueSource(booleans = {true, false}) void completesACheckpointWhoseUploadOutlastsTheTimeout(boolean hasLog) { startCluster(3, 1, configureLog(hasLog, Map.of("checkpoint.timeout", "20s")));
 
     takeCheckpointWithSlowUpload(Duration.ofSeconds(70));
 

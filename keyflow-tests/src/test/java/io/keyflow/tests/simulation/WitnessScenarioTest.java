@@ -123,7 +123,7 @@ class WitnessScenarioTest extends SimulationScenario {
     long outageMillis = events.getWallMillis();
     new FaultInjector(cluster).pauseVirtualMachine(0, ofSeconds(8));
     runForSeconds(10);
-    driver.waitForCheckpoint();
+    waitForSnapshot();
 
     getWorker(0).getProcess().killProcess();
     driver.waitUntilServing(2);

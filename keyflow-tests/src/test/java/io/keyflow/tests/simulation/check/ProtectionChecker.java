@@ -32,7 +32,10 @@ final class ProtectionChecker {
   /** A handoff proceeds without a holder that has failed, or has made no progress for 15 s. */
   private static final long INTERRUPTION_EFFECT_NANOS = Duration.ofSeconds(20).toNanos();
 
-  private record Protection(WorkerDescriptor owner, Level level) {}
+  /** Less than the state of any simulated worker. */
+ private static final long MIN_HOLDER_CAPACITY_BYTES = 1024;
+
+private record Protection(WorkerDescriptor owner, Level level) {}
 
   private final EventQueue events;
   private final Map<Long, WorkerDescriptor> workers = new HashMap<>();
@@ -59,8 +62,8 @@ final class ProtectionChecker {
 
   /** Returns whether a key group has changed its owner and has kept a backup. */
   boolean checkCheckpoint(ReplicatedCheckpoint checkpoint, Assignment assignment) {
-    List<WorkerDescriptor> owners =
-        assignment.getWorkersList().stream().map(WorkerAssignment::getWorker).toList();
+    List<WorkerDescriptor> possibleHolders =
+        assignment.getWorkersList().stream().map(WorkerAssignment::getWorker).filter(ProtectionChecker::hasRoomForACopy).toList();
     Set<Long> participants =
         checkpoint.getHoldingsList().stream()
             .map(Holding::getIncarnation)
@@ -71,7 +74,7 @@ final class ProtectionChecker {
     boolean hasInheritedBackup = false;
     for (Holding holding : checkpoint.getHoldingsList()) {
       WorkerDescriptor owner = workers.get(holding.getIncarnation());
-      Level possibleLevel = computeLevel(owner, owners);
+      Level possibleLevel = computeLevel(owner, possibleHolders);
       for (Map.Entry<String, List<WorkerDescriptor>> part :
           indexHolders(holding, participants).entrySet()) {
         var current = new Protection(owner, computeLevel(owner, part.getValue()));
@@ -117,6 +120,12 @@ final class ProtectionChecker {
       }
     }
     return holdersByPart;
+  }
+
+  /** The memory limit takes precedence over protection (L9). */
+  private static boolean hasRoomForACopy(WorkerDescriptor worker) {
+    long capacityBytes = worker.getStateCapacityBytes();
+    return capacityBytes == 0 || capacityBytes >= MIN_HOLDER_CAPACITY_BYTES;
   }
 
   private boolean isInterrupted(WorkerDescriptor owner) {
