@@ -27,3 +27,26 @@ A part above 8 MiB bypasses the writers. It then is worth its own request, and a
 - Workers first reported unsaved output at once, so that an idle job resumes its log. Those reports changed the timing of a restart. Now they are sent only while the log pauses.
 - A snapshot's barrier waits for the workers to serialize their key groups, which delayed the entry at that barrier and its output. Now an entry precedes it.
 - Split discovery and the reset of the restart delay both followed each durable checkpoint. Ten times as many listings are a cost for the source, and a job that fails after a few seconds would have restarted without backoff. Both follow snapshots now.
+
+## Cost
+
+[Performance](../docs/performance.md#the-checkpoint-log) compares recoveries and CPU time with 0.2.1. After the loss of two machines, the restore ended after 1.3 to 2.2 s, against 1.3 to 1.5 s in 0.2.1.
+It now dominates: it applies up to 13 s of entries to the snapshot, which is cheaper than replaying that input, but not free.
+
+The table has one run each of commit 3522363f on `dense`, with `checkpoint.save-interval` at 1 s and at 10 s. A cluster with a file store and one with MinIO ran at the same time, on 16 cores each and one disk.
+
+| | Log | No log |
+|---|---|---|
+| Workers' cores: file store, MinIO | 4.36, 4.79 | 4.11, 4.37 |
+| Coordinators' cores | 0.81, 0.91 | 0.71, 0.72 |
+| Output p50, s | 0.75, 0.90 | 7.8, 8.5 |
+| Output p99, s | 4.2, 5.2 | 12.9, 13.4 |
+| Written to MinIO, MB/s | 88 | 57 |
+| PUT, per second | 4.7 | 0.1 |
+| Requests of multipart uploads, per second | 8.6 | 7.7 |
+| DELETE, per second | 1.7 | 0.1 |
+| GET and HEAD, per second | 14.2 | 2.7 |
+| LIST, per second | 4.5 | 1.5 |
+
+Both clusters with the log stalled for 3 to 5 s. The shared disk is the likely cause, since the file store alone had a p99 of 1.14 s, but that was not verified.
+Neither S3 itself nor more than four real workers were measured. The bound on writes at 1,000 workers is from the simulation.

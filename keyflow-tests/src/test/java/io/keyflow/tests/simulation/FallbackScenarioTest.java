@@ -20,8 +20,17 @@ class FallbackScenarioTest extends SimulationScenario {
   private static final Duration TIMEOUT = Duration.ofSeconds(1);
 
   @ParameterizedTest
-  @CsvSource({"source, true", "partition, true", "function, true", "source, false", "partition, false", "function, false"})
-  void refusesQueriesWhileTheInputOfTheDiscardedCheckpointIsOutOfReach(String failingPart, boolean hasLog) { startAheadOfDurableCheckpoint(hasLog, Map.of("source.replay-buffer-size", "0B"));
+  @CsvSource({
+    "source, true",
+    "partition, true",
+    "function, true",
+    "source, false",
+    "partition, false",
+    "function, false"
+  })
+  void refusesQueriesWhileTheInputOfTheDiscardedCheckpointIsOutOfReach(
+      String failingPart, boolean hasLog) {
+    startAheadOfDurableCheckpoint(hasLog, Map.of("source.replay-buffer-size", "0B"));
     var outage =
         switch (failingPart) {
           case "source" -> cluster.getSource().getOutage();
@@ -61,8 +70,11 @@ class FallbackScenarioTest extends SimulationScenario {
     driver.verifyFinalState();
   }
 
-  @ParameterizedTest @ValueSource(booleans = {true, false}) void servesNothingOlderThanTheDiscardedCheckpointIfConfigured(boolean hasLog) { startAheadOfDurableCheckpoint(hasLog, 
-        Map.of("source.replay-buffer-size", "0B", "source.serve-while-behind", "false"));
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void servesNothingOlderThanTheDiscardedCheckpointIfConfigured(boolean hasLog) {
+    startAheadOfDurableCheckpoint(
+        hasLog, Map.of("source.replay-buffer-size", "0B", "source.serve-while-behind", "false"));
     cluster.getSource().getOutage().activateFor(OUTAGE);
 
     assertThat(measureFallback()).isGreaterThanOrEqualTo(OUTAGE);
@@ -125,7 +137,8 @@ class FallbackScenarioTest extends SimulationScenario {
     driver.verifyFinalState();
   }
 
-  private void startAheadOfDurableCheckpoint(boolean hasLog, Map<String, String> settings) { startCluster(6, 1, configureLog(hasLog, settings));
+  private void startAheadOfDurableCheckpoint(boolean hasLog, Map<String, String> settings) {
+    startCluster(6, 1, configureLog(hasLog, settings));
     runForSeconds(6);
   }
 

@@ -151,7 +151,10 @@ class PausedWorkerScenarioTest extends SimulationScenario {
     assertThat(getAttempt()).as("the attempt during the pause").isOne();
   }
 
-  @ParameterizedTest @ValueSource(booleans = {true, false}) void waitsForPausedCopiesThatIncludeTheReaderOfADeletedSplit(boolean hasLog) { startCluster(6, 1, configureLog(hasLog, Map.of()));
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void waitsForPausedCopiesThatIncludeTheReaderOfADeletedSplit(boolean hasLog) {
+    startCluster(6, 1, configureLog(hasLog, Map.of()));
     runForSeconds(6);
     cluster.getSource().hideFirstSplit();
 

@@ -62,7 +62,10 @@ class ReplicationScenarioTest extends SimulationScenario {
         .isLessThanOrEqualTo(allocatedBytes);
   }
 
-  @ParameterizedTest @ValueSource(booleans = {true, false}) void reportsAndPublishesNothingAsSavedUntilACheckpointIsDurable(boolean hasLog) { startProtectedCluster(3, configureLog(hasLog, Map.of()));
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void reportsAndPublishesNothingAsSavedUntilACheckpointIsDurable(boolean hasLog) {
+    startProtectedCluster(3, configureLog(hasLog, Map.of()));
     cluster.getWorkers().forEach(worker -> worker.getStore().getFullDisk().activateFor(PERMANENT));
     long durableId = getLatestCheckpointId();
     long replicatedId = getReplicatedCheckpointId();
@@ -210,7 +213,8 @@ class ReplicationScenarioTest extends SimulationScenario {
   }
 
   @Test
-  void continuesWithoutAnUnreachableBackupAndSeedsItAgain() { startProtectedCluster(4, Map.of());
+  void continuesWithoutAnUnreachableBackupAndSeedsItAgain() {
+    startProtectedCluster(4, Map.of());
     events.scheduleRepeatedly(
         () -> Duration.ofMillis(10),
         () -> assertThat(cluster.isServing() || !getWorker(0).getProcess().isAlive()).isTrue());

@@ -61,13 +61,13 @@ abstract class SimulationScenario {
     waitForSnapshot();
   }
 
-  
-
   /** Returns {@code settings} with the default checkpoint log, or without one. */
   static Map<String, String> configureLog(boolean hasLog, Map<String, String> settings) {
     Map<String, String> merged = new HashMap<>(settings);
-if (!hasLog) { merged.putAll(NO_LOG); }
-return merged;
+    if (!hasLog) {
+      merged.putAll(NO_LOG);
+    }
+    return merged;
   }
 
   void createCluster(ClusterSpec spec) {

@@ -1,7 +1,5 @@
 package io.keyflow.tests.simulation;
 
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedTest;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.keyflow.coordinator.operation.CoordinatorOperations;
@@ -12,11 +10,16 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class SlowStoreScenarioTest extends SimulationScenario {
   private final List<WaitReason.Code> reportedCodes = new ArrayList<>();
 
-  @ParameterizedTest @ValueSource(booleans = {true, false}) void completesACheckpointWhoseUploadOutlastsTheTimeout(boolean hasLog) { startCluster(3, 1, configureLog(hasLog, Map.of("checkpoint.timeout", "20s")));
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void completesACheckpointWhoseUploadOutlastsTheTimeout(boolean hasLog) {
+    startCluster(3, 1, configureLog(hasLog, Map.of("checkpoint.timeout", "20s")));
 
     takeCheckpointWithSlowUpload(Duration.ofSeconds(70));
 

@@ -33,9 +33,9 @@ final class ProtectionChecker {
   private static final long INTERRUPTION_EFFECT_NANOS = Duration.ofSeconds(20).toNanos();
 
   /** Less than the state of any simulated worker. */
- private static final long MIN_HOLDER_CAPACITY_BYTES = 1024;
+  private static final long MIN_HOLDER_CAPACITY_BYTES = 1024;
 
-private record Protection(WorkerDescriptor owner, Level level) {}
+  private record Protection(WorkerDescriptor owner, Level level) {}
 
   private final EventQueue events;
   private final Map<Long, WorkerDescriptor> workers = new HashMap<>();
@@ -63,7 +63,10 @@ private record Protection(WorkerDescriptor owner, Level level) {}
   /** Returns whether a key group has changed its owner and has kept a backup. */
   boolean checkCheckpoint(ReplicatedCheckpoint checkpoint, Assignment assignment) {
     List<WorkerDescriptor> possibleHolders =
-        assignment.getWorkersList().stream().map(WorkerAssignment::getWorker).filter(ProtectionChecker::hasRoomForACopy).toList();
+        assignment.getWorkersList().stream()
+            .map(WorkerAssignment::getWorker)
+            .filter(ProtectionChecker::hasRoomForACopy)
+            .toList();
     Set<Long> participants =
         checkpoint.getHoldingsList().stream()
             .map(Holding::getIncarnation)
