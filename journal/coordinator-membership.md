@@ -49,3 +49,16 @@ A founder that was once the only member, and returns with a disk of that time, n
 When a peer shows it a later configuration, it exits and discards its log, whose entries can have the terms and indexes of different ones in the real log.
 
 The owner record compared addresses, so replacing every member during an outage of the store would have lost the store. It now has an ID, and the log's own location follows each change.
+
+## Measurements
+
+One run each, on loopback, with all nodes on four cores of a busy machine. Two workers applied 1,000 events a second, and a client read 100 keys 20 times a second. No run rolled back, and each event counted once.
+
+| Case | Duration | Longest wait of a key |
+|---|---|---|
+| Five, with one dead: a restart of another, three times, the last of the leader | 3.7-4.0 s until ready | Under 0.15 s |
+| Five, with one dead: a restart of the other four at once | | 7.9 s |
+| `add`, three times, with the start of the command's JVM | 4.3-5.7 s | 0.17 s |
+| `remove` of the leader, a dead member and a follower | 3.4, 3.0 and 2.4 s | Under 0.15 s |
+
+The client records no gap below 0.15 s.

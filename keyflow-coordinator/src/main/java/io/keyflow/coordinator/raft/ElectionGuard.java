@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
@@ -71,7 +72,11 @@ final class ElectionGuard {
     if (resumed != null && resumed.getInfo().isCandidate()) {
       // A member that timed out during the pause is a candidate without an election.
       synchronized (resumed) {
-        if (resumed.getInfo().isCandidate() && resumed.getInfo().isAlive()) {
+        var election =
+            (AtomicReference<?>) RatisInternals.getField(getRole(resumed), "leaderElection");
+        if (resumed.getInfo().isCandidate()
+            && resumed.getInfo().isAlive()
+            && election.get() == null) {
           RatisInternals.callMethod(getRole(resumed), "startLeaderElection", resumed, false);
         }
       }

@@ -95,6 +95,11 @@ final class MemberAdmission {
       gate.applyPartialPoll(local, listPositions(witnesses), includesLatestLeader(witnesses));
     }
     gate.applyLocalEntry(local.lastEntry());
+    if (isSufficient && gate.isFollowing()) {
+      return Optional.of(
+          "A starting coordinator needs a reply from the leader, or waits for an election. "
+              + poll.describeFailures());
+    }
     if (isSufficient || gate.isOpen()) {
       return Optional.empty();
     }

@@ -100,6 +100,10 @@ final class StartupGate {
     return state == State.CLOSED;
   }
 
+  synchronized boolean isFollowing() {
+    return state == State.FOLLOWING;
+  }
+
   synchronized boolean isOpen() {
     return state == State.OPEN;
   }

@@ -49,7 +49,7 @@ final class StartupPoll {
                 () ->
                     failuresByName.put(
                         member.getName(),
-                        "%s at %s gave none (%s)."
+                        "%s at %s gave no reply (%s)."
                             .formatted(member.getName(), member.getAddress(), reply.failure())));
       }
     }
@@ -89,6 +89,10 @@ final class StartupPoll {
         .toList();
   }
 
+  String describeFailures() {
+    return String.join(" ", failuresByName.values());
+  }
+
   /** Explains to an operator which replies are missing. */
   String describeShortage() {
     Set<String> voters =
@@ -107,7 +111,7 @@ final class StartupPoll {
             needsAll
                 ? "every other member"
                 : "%d of the %d other members".formatted(countNeeded(voters), countPeers(voters)),
-            String.join(" ", failuresByName.values()),
+            describeFailures(),
             needsAll || newDisks.isEmpty()
                 ? ""
                 : " A member with a new disk (%s) counts only if all reply."

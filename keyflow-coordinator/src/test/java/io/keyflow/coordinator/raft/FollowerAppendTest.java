@@ -205,6 +205,23 @@ class FollowerAppendTest extends RaftGroupFixture {
         .isEqualTo(segmentCount);
   }
 
+  /** A refused append pauses the elections too, and must not start a second one afterwards. */
+  @Test
+  void resumesElectionsWhileOneIsRunning() throws Exception {
+    var gate = new StartupGate();
+    gate.applyPoll(EMPTY_LOG, List.of());
+    var guard = new ElectionGuard(gate, () -> true, CoordinatorConfiguration::getDefaultInstance);
+    RaftServer.Division division = member.getDivision();
+    guard.attachDivision(division);
+    await().atMost(TIMEOUT).until(division.getInfo()::isCandidate);
+
+    // The lock keeps the election from ending.
+    synchronized (division) {
+      guard.updateElections();
+      assertThat(guard.deliverWrite(() -> "reply")).isEqualTo("reply");
+    }
+  }
+
   @Test
   void keepsItsLatestConfigurationWhenEarlierEntriesAreRepeated() throws IOException {
     flushPermit.complete(true);

@@ -22,6 +22,7 @@ import java.util.Map;
 import java.util.function.Predicate;
 import java.util.jar.JarEntry;
 import java.util.jar.JarOutputStream;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import tools.jackson.databind.JsonNode;
 
@@ -148,7 +149,11 @@ final class CounterCluster implements AutoCloseable {
   }
 
   KeyflowClient createClient() {
-    var builder = KeyflowClient.builder(getCoordinatorAddresses()).timeout(TIMEOUT);
+    String seeds =
+        processes.getNodes(NodeRole.COORDINATOR).stream()
+            .map(LocalNode::respAddress)
+            .collect(Collectors.joining(","));
+    var builder = KeyflowClient.builder(seeds).timeout(TIMEOUT);
     getAccess().caFile().ifPresent(builder::trustedCertificates);
     getAccess().readToken().ifPresent(builder::token);
     return builder.build();
