@@ -228,7 +228,14 @@ class HandoffScenarioTest extends SimulationScenario {
                     HeldEventsRequest.newBuilder().setLimit(10).build()));
 
     assertThat(cluster.getMembers()).containsExactly(getWorker(1));
-    assertThat(heldEvents).map(HeldEvent::getKey).containsExactly(producer.getKeys().getFirst());
+    // An event that was between the stages when the key was poisoned also holds its group.
+    assertThat(heldEvents)
+        .filteredOn(event -> event.getStage().equals(CountingJob.KEY_STAGE))
+        .map(HeldEvent::getKey)
+        .containsExactly(producer.getKeys().getFirst());
+    assertThat(heldEvents)
+        .map(event -> List.of(event.getStage(), event.getKey()))
+        .doesNotHaveDuplicates();
   }
 
   @Test
