@@ -27,6 +27,7 @@ A part above 8 MiB bypasses the writers. It then is worth its own request, and a
 - Workers first reported unsaved output at once, so that an idle job resumes its log. Those reports changed the timing of a restart. Now they are sent only while the log pauses.
 - A snapshot's barrier waits for the workers to serialize their key groups, which delayed the entry at that barrier and its output. Now an entry precedes it.
 - Split discovery and the reset of the restart delay both followed each durable checkpoint. Ten times as many listings are a cost for the source, and a job that fails after a few seconds would have restarted without backoff. Both follow snapshots now.
+- A sink that needed over a second per transaction fell behind without bound. Now entries are spaced by its measured time. One transaction for several entries would have changed what a sink's checkpoint ID means.
 
 ## Cost
 

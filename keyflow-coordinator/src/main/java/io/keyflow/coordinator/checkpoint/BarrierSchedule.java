@@ -67,6 +67,7 @@ final class BarrierSchedule {
   private final Membership membership;
   private final BackupController backups;
   private final JobActivity activity;
+  private final PublicationPace publicationPace = new PublicationPace();
   private final long maxAlignmentTimeoutNanos;
   private AttemptId attempt = AttemptId.NONE;
   private long attemptStartNanos;
@@ -183,7 +184,12 @@ final class BarrierSchedule {
         && dueNanos <= nowNanos
         && nowNanos - lastUploadNanos > config.saveInterval().toNanos() / 2
         && !activity.isSaved()
-        && computeBacklogPauseNanos() == 0;
+        && computeBacklogPauseNanos() == 0
+        && publicationPace.getPauseNanos() == 0;
+  }
+
+  void observeOutput() {
+    publicationPace.observeOutput(context.getMetadata(), context.getNowNanos());
   }
 
   /** Returns whether the checkpoint log should get an entry. An idle job gets none (D4). */
@@ -192,7 +198,8 @@ final class BarrierSchedule {
         && loop.hasElapsed(lastUploadNanos, config.saveInterval())
         && loop.hasReached(alignmentPauseEndNanos)
         && !activity.isSaved()
-        && context.getNowNanos() - lastUploadNanos >= computeBacklogPauseNanos()
+        && context.getNowNanos() - lastUploadNanos
+            >= Math.max(computeBacklogPauseNanos(), publicationPace.getPauseNanos())
         && context.getMetadata().getCheckpointsCount()
             < MAX_UNPUBLISHED_ENTRY_COUNT + (long) config.retainedCount() * MAX_LOG_LENGTH;
   }

@@ -251,6 +251,7 @@ public final class CheckpointController implements LeaderComponent {
   }
 
   private void triggerIfDue(ClusterMetadata metadata) {
+    schedule.observeOutput();
     Optional<Barrier> inFlight = lifecycle.findBarrierInFlight();
     if (inFlight.filter(barrier -> !maySupersede(barrier)).isPresent()) {
       return;

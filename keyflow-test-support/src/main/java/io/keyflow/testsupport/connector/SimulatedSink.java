@@ -10,6 +10,7 @@ import io.keyflow.api.connector.SinkPublisher;
 import io.keyflow.testsupport.runtime.EventQueue;
 import io.keyflow.testsupport.runtime.FaultPeriod;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -31,6 +32,7 @@ public final class SimulatedSink {
   private ObjLongConsumer<String> publicationListener = (_, _) -> {};
   private long publishedCheckpointId = -1;
   private long publisherEpoch;
+  private Duration publicationDuration = Duration.ZERO;
 
   public SimulatedSink(EventQueue events) {
     this.events = events;
@@ -41,6 +43,10 @@ public final class SimulatedSink {
   /** While it is active, the sink refuses one value in 32. */
   public FaultPeriod getRefusals() {
     return refusals;
+  }
+
+  public void setPublicationDuration(Duration duration) {
+    publicationDuration = duration;
   }
 
   public FaultPeriod getIntermittentErrors() {
@@ -80,6 +86,9 @@ public final class SimulatedSink {
   private void publishBatch(long epoch, long checkpointId, SinkBatch batch) throws IOException {
     List<String> transaction = new ArrayList<>();
     batch.forEachRecord((_, value) -> transaction.add(new String(value, UTF_8)));
+    if (publicationDuration.isPositive()) {
+      events.runFor(publicationDuration);
+    }
     intermittentErrors.injectFailure(0.7, "the sink is unavailable");
     if (epoch != publisherEpoch) {
       throw new IOException("A later publisher has fenced this one");

@@ -15,6 +15,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.IntSummaryStatistics;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -183,6 +184,36 @@ class CheckpointLogScenarioTest extends SimulationScenario {
     assertThat(cluster.getEventCount("checkpoint_replicated") - replicatedCount).isGreaterThan(75);
     assertThat(cluster.getEventCount("checkpoint_triggered") - triggeredCount).isBetween(3L, 6L);
     assertThat(cluster.getEventCount("checkpoint_aborted")).isZero();
+    driver.verifyFinalState();
+  }
+
+  @Test
+  void spacesEntriesForASinkThatIsSlowerThanTheSaveInterval() {
+    startRecording(2, Map.of());
+    cluster.getSink().setPublicationDuration(Duration.ofMillis(1500));
+    IntSummaryStatistics waitingCounts = new IntSummaryStatistics();
+    cluster.addCoordinatorEventListener(
+        (_, _) ->
+            waitingCounts.accept(
+                MetadataQueries.getUnpublishedCheckpoints(cluster.getMetadata()).size()));
+    events.schedule(
+        Duration.ofSeconds(40), () -> cluster.getSink().setPublicationDuration(Duration.ZERO));
+
+    runForSeconds(40);
+
+    assertThat(waitingCounts.getMax()).isLessThanOrEqualTo(5);
+    assertThat(computeLongestGap()).isLessThan(Duration.ofSeconds(4));
+    driver.verifyFinalState();
+  }
+
+  @Test
+  void savesOnScheduleDuringAndAfterAnOutageOfTheSink() {
+    startRecording(2, Map.of());
+    cluster.getLeader().getSinkOutage().activateFor(Duration.ofSeconds(15));
+
+    runForSeconds(25);
+
+    assertThat(computeLongestGap()).isLessThan(Duration.ofMillis(1500));
     driver.verifyFinalState();
   }
 
