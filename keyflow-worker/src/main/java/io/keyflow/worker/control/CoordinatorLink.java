@@ -246,6 +246,12 @@ final class CoordinatorLink {
       sender.closeConnection();
       return;
     }
+    if (sender.announcedConfigurationId + 1 < directory.getSnapshot().configurationId()) {
+      // A true leader has applied all but the latest change. A former sole member with an old disk
+      // can elect itself.
+      sender.closeConnection();
+      return;
+    }
     if (message.hasRejection()) {
       receiver.accept(message);
       return;
@@ -286,6 +292,7 @@ final class CoordinatorLink {
     /** Empty until a member has announced itself on the present connection. */
     private String announcedName = "";
 
+    private long announcedConfigurationId;
     private long connectTimeNanos;
     private long idleNanos;
     private boolean isForeign;
@@ -381,6 +388,7 @@ final class CoordinatorLink {
 
     private void applyAnnouncement(CoordinatorAnnouncement announcement) {
       announcedName = announcement.getMemberName();
+      announcedConfigurationId = announcement.getConfiguration().getId();
       namesByAddress.put(address, announcedName);
       directory.applyAnnouncement(announcement);
       updatePeers();

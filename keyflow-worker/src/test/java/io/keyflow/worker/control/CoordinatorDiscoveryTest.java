@@ -56,6 +56,25 @@ class CoordinatorDiscoveryTest {
   }
 
   @Test
+  void followsNoLeaderThatHasMissedAWholeChangeOfTheVoters() {
+    var worker = new WorkerFixture();
+    CoordinatorConfiguration.Builder configuration =
+        createConfiguration(1, "coordinator-0", "coordinator-1", "coordinator-2").toBuilder();
+    announce(worker, 0, configuration.setVersion(9).setId(2).build());
+    announce(worker, 1, configuration.setVersion(8).setId(1).build());
+    announce(worker, 2, configuration.setVersion(1).setId(0).build());
+    AcceptedConnection lagging = worker.getConnection(1);
+    AcceptedConnection outdated = worker.getConnection(2);
+
+    worker.electLeader(1);
+    worker.electLeader(2);
+    worker.runAllTasks();
+
+    assertThat(lagging.isClosed()).isFalse();
+    assertThat(outdated.isClosed()).isTrue();
+  }
+
+  @Test
   void takesTheStoresCoordinatorsOnlyIfASeedHasBeenOneOfThem() {
     var directory = new CoordinatorDirectory(List.of(new NodeAddress("seed", 7000)));
     CoordinatorConfiguration stored = createConfiguration(9, "present");
