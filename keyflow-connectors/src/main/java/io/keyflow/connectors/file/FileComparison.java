@@ -38,7 +38,7 @@ final class FileComparison {
   /** Omits suffixes that can end an ordinary name, as in {@code feedback} or {@code zone-e}. */
   private static final Pattern BACKUP_NAME =
       Pattern.compile(
-          "(?i).+(~|\\.(bak|backup|orig)|\\.(jsonl?|ndjson|log)(-e|[._-]?(bak|bk|bkp|back|backup|orig|original|save)))");
+          "(?i)(.*/)?#[^/]+#|.+(~|\\.(bak|backup|orig)|\\.(jsonl?|ndjson|log)(-e|[._-]?(bak|bk|bkp|back|backup|orig|original|save)))");
 
   /**
    * @param fingerprint the longest one that may identify the file

@@ -15,7 +15,8 @@ import java.util.zip.CRC32C;
  * @param prefixChecksums cover the first 32, 64, 128 and so on up to {@link #MAX_PREFIX_BYTES}
  *     bytes, by which a {@link PrefixIndex} finds the file. Format v1 has none
  * @param twoLineChecksum covers the first two lines that are not blank, or {@link
- *     #MAX_PREFIX_BYTES} of them. Empty until they have ended, and in formats v1 and v2
+ *     #MAX_PREFIX_BYTES} of them, without whitespace or a byte order mark. Empty until they have
+ *     ended, and in formats v1 and v2
  */
 record FileFingerprint(
     long endOffset,
@@ -122,13 +123,17 @@ record FileFingerprint(
   private static OptionalInt computeTwoLineChecksum(byte[] bytes, int endIndex) {
     int lineCount = 0;
     boolean isBlank = true;
-    for (int index = 0; index < endIndex; index++) {
+    var crc = new CRC32C();
+    for (int index = JsonLinesFile.findContentStart(bytes); index < endIndex; index++) {
+      if (!JsonLinesFile.isWhitespace(bytes[index])) {
+        crc.update(bytes[index]);
+      }
       if (bytes[index] == '\n' && !isBlank) {
         lineCount++;
       }
       isBlank = bytes[index] == '\n' || (isBlank && JsonLinesFile.isWhitespace(bytes[index]));
       if (lineCount == 2 || index + 1 == MAX_PREFIX_BYTES) {
-        return OptionalInt.of(computeCrc(bytes, 0, index + 1));
+        return OptionalInt.of((int) crc.getValue());
       }
     }
     return OptionalInt.empty();

@@ -67,7 +67,11 @@ final class JsonLinesFile implements Closeable {
 
   /** Returns the offset after the byte order mark, or 0 if there is none. */
   long findContentStart() throws IOException {
-    return Arrays.equals(readRange(0, Math.min(size, BYTE_ORDER_MARK.length)), BYTE_ORDER_MARK)
+    return findContentStart(readRange(0, Math.min(size, BYTE_ORDER_MARK.length)));
+  }
+
+  static int findContentStart(byte[] firstBytes) {
+    return Arrays.equals(Arrays.copyOf(firstBytes, BYTE_ORDER_MARK.length), BYTE_ORDER_MARK)
         ? BYTE_ORDER_MARK.length
         : 0;
   }

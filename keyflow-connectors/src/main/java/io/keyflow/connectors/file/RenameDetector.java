@@ -37,7 +37,7 @@ final class RenameDetector {
     for (ListedFile file : index.findExtending(identity, fingerprint)) {
       boolean mayBeHeader =
           fingerprint.endOffset() <= file.secondLineStart()
-              && index.findSharingFirstLine(identity).size() > 1;
+              && (file.hasSeveralLines() || index.findSharingFirstLine(identity).size() > 1);
       if (!mayBeHeader && file.startsWith(identity, fingerprint)) {
         return Optional.of(file.splitId());
       }

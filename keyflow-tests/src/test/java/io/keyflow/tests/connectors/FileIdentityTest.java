@@ -65,6 +65,33 @@ class FileIdentityTest {
   }
 
   @Test
+  void continuesAfterTheDeletionOfAFileThatHasOnlyTheHeader() throws IOException {
+    files.writeFile("day1", HEADER, 0);
+    job.runUntilIdle();
+    files.writeFile("day2", HEADER, 20);
+    job.runUntilIdle();
+
+    Files.delete(files.getPath("day1"));
+
+    assertEventsAreReadOnce();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void doesNotReadACopyThatAnEditorHasSavedInAnotherForm(boolean hasByteOrderMark)
+      throws IOException {
+    files.writeFile("log", "", 20);
+    job.runUntilIdle();
+    String content = Files.readString(files.getPath("log"));
+
+    Files.writeString(
+        files.getPath("copy"),
+        hasByteOrderMark ? "\uFEFF" + content : content.replace("\n", "\r\n"));
+
+    assertEventsAreReadOnce("same lines as 'log'");
+  }
+
+  @Test
   void readsFilesWithAHeaderOfSeveralLinesOnceAnOperatorHasAcceptedTheSecond() throws IOException {
     files.writeFile("day1", HEADER.repeat(6), 20);
     files.writeFile("day2", HEADER.repeat(6), 20);
@@ -261,7 +288,7 @@ class FileIdentityTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"log.bak", "log~", "log.jsonl.save"})
+  @ValueSource(strings = {"log.bak", "log~", "log.jsonl.save", "#log#"})
   void doesNotReadTheBackupOfAFileThatWasEditedBeforeItsDiscovery(String backupName)
       throws IOException {
     files.writeFile("log", "", 20);
