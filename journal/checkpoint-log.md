@@ -49,5 +49,5 @@ The table has one run each of commit 3522363f on `dense`, with `checkpoint.save-
 | GET and HEAD, per second | 14.2 | 2.7 |
 | LIST, per second | 4.5 | 1.5 |
 
-Both clusters with the log stalled for 3 to 5 s. The shared disk is the likely cause, since the file store alone had a p99 of 1.14 s, but that was not verified.
+Both clusters with the log stalled for 3 to 5 s. The shared disk is the likely cause, since p99 was 1.14 s with the file store alone, and 1.47 and 1.49 s with MinIO alone (commit 3c830ad7), but that was not verified.
 Neither S3 itself nor more than four real workers were measured. The bound on writes at 1,000 workers is from the simulation.
