@@ -45,7 +45,7 @@ Instead the node starts under the name of its index, or none, and replaces its R
 Logged addresses alone would break two released procedures, and a copy of the disks at other addresses would call the original. So `cluster.coordinators` gives the addresses until the first change.
 Asking both lists was rejected, because a copy and its original answer with the same names and IDs.
 
-A founder that was once the only member, and returns with a disk of that time, needs no peer and leads. Nothing can prevent that; the store's owner record keeps it from saving.
+A founder that was once the only member, and returns with a disk of that time, needs no peer and leads; the store's owner record keeps it from saving. This is the known issue `former-sole-coordinator`. Reading that record before the election would prevent it, except while the store is unreachable too, and is not built.
 When a peer shows it a later configuration, it exits and discards its log, whose entries can have the terms and indexes of different ones in the real log.
 
 The owner record compared addresses, so replacing every member during an outage of the store would have lost the store. It now has an ID, and the log's own location follows each change.

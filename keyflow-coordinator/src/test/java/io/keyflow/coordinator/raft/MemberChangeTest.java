@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import io.keyflow.routing.Endpoint;
+import io.keyflow.testsupport.ExpectedFailure;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -197,15 +198,7 @@ class MemberChangeTest extends MembershipFixture {
    */
   @Test
   void founderDiscardsALogFromWhenItWasTheOnlyMember() throws IOException {
-    startCluster(1);
-    TestMember founder = members.getFirst();
-    Path oldDisk = copyDisk(founder);
-    addMember();
-    addMember();
-    appendValues(5);
-    stopMembers();
-    restoreDisk(founder, oldDisk);
-    founder.startMember();
+    TestMember founder = startFounderAloneWithItsFirstDisk();
     await().atMost(TIMEOUT).until(() -> founder.tryAppend("conflicting"));
 
     members.get(1).startMember();
@@ -216,6 +209,18 @@ class MemberChangeTest extends MembershipFixture {
     founder.stopMember();
     founder.startMember();
     awaitAllCommittedValues();
+  }
+
+  @Test
+  @ExpectedFailure(bug = "former-sole-coordinator", message = "leads with an old disk")
+  void founderWithALogFromWhenItWasTheOnlyMemberWaitsForItsPeers() throws IOException {
+    TestMember founder = startFounderAloneWithItsFirstDisk();
+
+    await()
+        .during(TIMEOUT.dividedBy(2))
+        .atMost(TIMEOUT)
+        .failFast("The founder leads with an old disk", () -> founder.getLeaderTerm() > 0)
+        .until(() -> founder.getLeaderTerm() == 0);
   }
 
   @Test
@@ -245,6 +250,20 @@ class MemberChangeTest extends MembershipFixture {
     moved.startMember(createConfig(endpoints, endpoints.getFirst(), moved.getDirectory()));
 
     awaitWaitReason(moved, "has the data of coordinator-0 at", "but advertises");
+  }
+
+  /** Grows a cluster from one to three, stops it, and starts only its first member. */
+  private TestMember startFounderAloneWithItsFirstDisk() throws IOException {
+    startCluster(1);
+    TestMember founder = members.getFirst();
+    Path oldDisk = copyDisk(founder);
+    addMember();
+    addMember();
+    appendValues(5);
+    stopMembers();
+    restoreDisk(founder, oldDisk);
+    founder.startMember();
+    return founder;
   }
 
   private void restartMembers() throws IOException {
