@@ -33,6 +33,8 @@ A split does not count as stalled while its task reads another split's first bac
 A pause for memory first seemed a reason to release all timers. But a large catch-up often pauses until the next checkpoint frees its undo log, and would then publish false timeouts.
 So only a worker whose state itself is full releases its timers at once. For the others, the pause counts as a stall.
 
+The check of event times against the clock also used the cluster time at first. In seed 1381, workers whose clocks had been stopped for 9 s read the last events before a coordinator replied, took them for future ones, and never fired their event-time timers. That check uses the wall clock again.
+
 ## Keys with overdue timers
 
 A task delays its expiry for its overdue timers, but a checkpoint had one source time for each stage, the greatest. After a recovery or a handoff, over half of 800 timers found empty state.

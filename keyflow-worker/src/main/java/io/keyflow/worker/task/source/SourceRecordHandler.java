@@ -181,7 +181,8 @@ final class SourceRecordHandler<T> implements AttributedRecordHandler {
       outputLimitBytes = getOutput().sumWrittenBytes() + MAX_POLL_OUTPUT_BYTES;
       long nowNanos = clock.getElapsedNanos();
       batchStart.accept(nowNanos);
-      wallMillis = clock.getClusterMillis();
+      // After a stop of the clocks, the cluster time is behind until a coordinator replies.
+      wallMillis = clock.getWallMillis();
       jobMillis = epoch.jobClock().convertToJobMillis(nowNanos);
     }
     return timestampMillis < 0 ? wallMillis : timestampMillis;

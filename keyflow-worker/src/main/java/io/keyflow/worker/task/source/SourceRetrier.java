@@ -180,7 +180,7 @@ final class SourceRetrier<T> {
           if (failure == null) {
             if (caller.wasEmitted()) {
               split.addEvent(
-                  caller.getEventTimestamp(), head.getTimestampMillis(), clock.getClusterMillis());
+                  caller.getEventTimestamp(), head.getTimestampMillis(), clock.getWallMillis());
             }
             removeHead();
             return;
