@@ -34,6 +34,7 @@ class RecordRepairIT {
     Path failureFile = Files.createFile(directory.resolve("failing"));
     Path input = Files.createDirectory(directory.resolve("input"));
     Files.writeString(input.resolve("kept.jsonl"), "{\"key\":\"other\",\"id\":4}\n");
+    // Without its partial last line, the file would be read to its end and could be deleted.
     Path deletedFile =
         Files.writeString(
             input.resolve("deleted.jsonl"),
@@ -41,7 +42,7 @@ class RecordRepairIT {
             {"key":"stage\\nforged","id":1}
             {"key":"source","id":2}
             {"key":"other","id":3}
-            """);
+            {"key":""");
     Path jar = CounterCluster.writeJobJar(directory, DependentCounterJob.class);
     try (var started = startCluster(jar, input, failureFile, failureFile, HELD_RECORDS)) {
       cluster = started;
