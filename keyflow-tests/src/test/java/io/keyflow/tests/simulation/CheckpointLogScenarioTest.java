@@ -297,6 +297,7 @@ class CheckpointLogScenarioTest extends SimulationScenario {
   @Test
   @Tag("long")
   void limitsTheWritesOfAThousandWorkers() {
+    // The job with all stages and timers does not fit in the test's heap at this size.
     createCluster(new ClusterSpec(1_000, 8, 100, new JobShape(false, false, true), Map.of()));
     driver.waitUntilServing(1);
     driver.waitForCheckpoint();

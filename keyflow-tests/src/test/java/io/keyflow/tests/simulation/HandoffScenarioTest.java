@@ -236,6 +236,7 @@ class HandoffScenarioTest extends SimulationScenario {
     assertThat(heldEvents)
         .map(event -> List.of(event.getStage(), event.getKey()))
         .doesNotHaveDuplicates();
+    assertThat(heldEvents).map(HeldEvent::getKey).containsOnly(producer.getKeys().getFirst());
   }
 
   @Test
