@@ -62,3 +62,8 @@ One run each, on loopback, with all nodes on four cores of a busy machine. Two w
 | `remove` of the leader, a dead member and a follower | 3.4, 3.0 and 2.4 s | Under 0.15 s |
 
 The client records no gap below 0.15 s.
+
+## What three members still cannot do
+
+A check that restarts one of three coordinators while another is down, or starts only two, still finds an outage. That is C6: no disk can prove that it is current.
+Five members avoid it, and `--accept-disk` ends it. A replacement at a new address is now `keyflow coordinators add` and `remove`.
