@@ -41,6 +41,12 @@ final class TopicRecordDecoder<K, V>
   }
 
   @Override
+  public TopicRecord<K, V> decodeWithHeaders(
+      byte[] array, int offset, int length, RecordAttributes attributes, boolean isKey) {
+    return decodeRecord(array, offset, length, TopicRecord.NO_TIMESTAMP, attributes);
+  }
+
+  @Override
   public void onKey(byte[] array, int offset, int length) {
     // Its decoder can need the headers, which follow it.
     keyBytes = Arrays.copyOfRange(array, offset, offset + length);

@@ -18,10 +18,4 @@ public interface WholeRecordDecoder<T> extends RecordDecoder<T> {
   default T decode(byte[] array, int offset, int length) {
     return decodeRecord(array, offset, length, TopicRecord.NO_TIMESTAMP, RecordAttributes.NONE);
   }
-
-  @Override
-  default T decodeWithHeaders(
-      byte[] array, int offset, int length, RecordAttributes attributes, boolean isKey) {
-    return decodeRecord(array, offset, length, TopicRecord.NO_TIMESTAMP, attributes);
-  }
 }
