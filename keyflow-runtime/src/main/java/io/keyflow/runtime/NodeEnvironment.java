@@ -56,7 +56,7 @@ public interface NodeEnvironment {
 
   /**
    * Creates the one transport whose thread can also run the steps of lightly loaded tasklets, which
-   * saves their wake-ups. Call it before those start. See {@link Transport#setThreadShared}.
+   * saves their wake-ups. They may start before or after it. See {@link Transport#setThreadShared}.
    */
   default Transport createSharedTransport(String name) {
     return createTransport(name);

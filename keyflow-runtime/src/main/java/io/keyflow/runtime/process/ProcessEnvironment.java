@@ -114,7 +114,7 @@ public final class ProcessEnvironment implements NodeEnvironment {
 
   @Override
   public Tasklet.Handle startTasklet(String name, Tasklet tasklet) {
-    var thread = new TaskletThread(name, tasklet, taskletPause, sharedLoop);
+    var thread = new TaskletThread(name, tasklet, taskletPause, () -> sharedLoop);
     thread.start();
     return thread;
   }

@@ -1,9 +1,12 @@
 package io.keyflow.runtime.process;
 
+import static java.util.Objects.requireNonNull;
+
 import io.keyflow.runtime.Tasklet;
 import io.netty.util.concurrent.FastThreadLocalThread;
 import java.lang.invoke.VarHandle;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -16,14 +19,18 @@ final class TaskletThread implements Tasklet.Handle {
   private final Tasklet tasklet;
   private final TaskletPause pause;
   private final Thread thread;
-  private final @Nullable SharedEventLoop sharedLoop;
+  private final Supplier<@Nullable SharedEventLoop> sharedLoop;
   private final StepLoad load = new StepLoad(System.nanoTime());
   private volatile boolean isOnSharedLoop;
   private volatile boolean wakeUpRequested;
   private volatile boolean stopped;
 
+  /** {@code sharedLoop} returns null until the loop exists, which can be after this start. */
   TaskletThread(
-      String name, Tasklet tasklet, TaskletPause pause, @Nullable SharedEventLoop sharedLoop) {
+      String name,
+      Tasklet tasklet,
+      TaskletPause pause,
+      Supplier<@Nullable SharedEventLoop> sharedLoop) {
     this.sharedLoop = sharedLoop;
     this.pause = pause;
     this.tasklet = tasklet;
@@ -43,9 +50,9 @@ final class TaskletThread implements Tasklet.Handle {
       if (waitNanos <= 0 || wakeUpRequested || stopped) {
         continue;
       }
-      if (sharedLoop != null && canShareThread()) {
+      if (canShareThread()) {
         isOnSharedLoop = true;
-        sharedLoop.addTasklet(this, waitNanos);
+        requireNonNull(sharedLoop.get()).addTasklet(this, waitNanos);
         while (isOnSharedLoop) {
           var _ = Thread.interrupted();
           LockSupport.park(this);
@@ -83,7 +90,8 @@ final class TaskletThread implements Tasklet.Handle {
   }
 
   private boolean isSharingAllowed() {
-    return sharedLoop != null && sharedLoop.isShared() && tasklet.canShareThread();
+    SharedEventLoop loop = sharedLoop.get();
+    return loop != null && loop.isShared() && tasklet.canShareThread();
   }
 
   @Override
@@ -92,8 +100,8 @@ final class TaskletThread implements Tasklet.Handle {
     VarHandle.fullFence();
     if (!wakeUpRequested) {
       wakeUpRequested = true;
-      if (isOnSharedLoop && sharedLoop != null) {
-        sharedLoop.wakeUp();
+      if (isOnSharedLoop) {
+        requireNonNull(sharedLoop.get()).wakeUp();
       } else {
         LockSupport.unpark(thread);
       }
