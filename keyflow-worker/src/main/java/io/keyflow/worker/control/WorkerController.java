@@ -290,6 +290,7 @@ public final class WorkerController {
       case LEASE_GRANT,
           DATAGRAM_SESSION,
           COORDINATOR_ANNOUNCEMENT,
+          JOB_PLAN,
           HEARTBEAT_RECEIPT,
           BODY_NOT_SET -> {}
     }
