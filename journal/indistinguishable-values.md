@@ -11,7 +11,7 @@
 
 Unnamed inputs implicitly have the names `input-0` and `input-1`, which a later job can claim. So one method both identifies inputs from now on and resolves events that were stored without names.
 
-**Still open: `removed-equal-input`.** Version 0.2.0 stored neither the names nor the number of a stage's inputs. An event of a removed equal input looks like one of a stage that always had one input, and refusing both would hold every event of that version.
+**Events of 0.2.0 and 0.1.0.** Those releases stored neither the names nor the number of a stage's inputs, so an event of a removed equal input looks like one of a stage that always had one input. At first it was delivered, because a refusal holds every such event of every job. That left a silent wrong answer, and nothing stored can exclude it: a rejected record has no fingerprint, and a held key's is replaced at each failure. These events now wait for the same claim. It costs their owners one call, and deletes the second matching rule that rejected records had.
 
 ## Schema IDs in headers
 

@@ -11,7 +11,6 @@ import io.keyflow.api.codec.Codecs;
 import io.keyflow.api.function.KeyedContext;
 import io.keyflow.api.function.TwoInputKeyedFunction;
 import io.keyflow.operators.record.InputMatcher;
-import io.keyflow.testsupport.ExpectedFailure;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -122,7 +121,6 @@ class HeldEventInputTest {
   }
 
   @Test
-  @ExpectedFailure(bug = "removed-equal-input", message = "Expecting code to raise a throwable")
   void matchesNoInputIfVersion020StoredTheEventOfARemovedEqualInput() {
     Job job = builder -> readMovements(builder, "arrivals").process("stock", (_, _) -> {});
     var matcher = new InputMatcher(JobBuilder.buildGraph(job, Map.of()).stages().getFirst(), "");
@@ -131,7 +129,16 @@ class HeldEventInputTest {
             () ->
                 matcher.findInputIndex(
                     0, List.of(), "arrivals", Codecs.of(Movement.class).getSchema()))
-        .isInstanceOf(IllegalStateException.class);
+        .isInstanceOf(IllegalStateException.class)
+        .hasMessageContaining("withInputName(\"input-0\")");
+  }
+
+  @Test
+  void matchesTheInputThatClaimsAnEventOfVersion020() {
+    Job job = splitSource(false, true, "input-1", "input-0");
+    var matcher = new InputMatcher(JobBuilder.buildGraph(job, Map.of()).stages().getFirst(), "");
+
+    assertThat(matcher.findInputIndex(0, List.of(), "arrivals", null)).isEqualTo(1);
   }
 
   private static void assertRoutedToPositiveInput(HarnessCheckpoint checkpoint, Job upgradedJob) {

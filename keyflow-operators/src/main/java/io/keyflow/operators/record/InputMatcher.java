@@ -38,7 +38,7 @@ public final class InputMatcher {
   }
 
   /** Returns whether two inputs agree in their origins and in their type. */
-  public boolean hasEqualInputs() {
+  private boolean hasEqualInputs() {
     return inputs.size() == 2
         && inputs.get(0).origins().nodeNames().equals(inputs.get(1).origins().nodeNames())
         && getSchema(0).equals(getSchema(1));
@@ -71,9 +71,17 @@ public final class InputMatcher {
       List<String> storedNames,
       @Nullable String sourceName,
       @Nullable Schema schema) {
-    String storedName = storedNames.isEmpty() ? null : storedNames.get(storedIndex);
     List<Integer> allIndexes = IntStream.range(0, inputs.size()).boxed().toList();
-    if (storedName != null && storedName.contains(NAME_SEPARATOR)) {
+    if (storedNames.isEmpty()) {
+      // An input of the same origin and type may be the remaining one of two equal inputs.
+      return findClaimingInput(
+          allIndexes,
+          storedIndex,
+          "The event belongs to input %d of a stage whose inputs a release before 0.2.1 did not record"
+              .formatted(storedIndex));
+    }
+    String storedName = storedNames.get(storedIndex);
+    if (storedName.contains(NAME_SEPARATOR)) {
       return findNamedInput(
               allIndexes, storedName.substring(storedName.lastIndexOf(NAME_SEPARATOR) + 1))
           .orElseThrow(() -> createMismatchError(storedIndex, storedName));
@@ -81,7 +89,7 @@ public final class InputMatcher {
     if (storedNames.indexOf(EQUAL_INPUTS_MARKER) == 2) {
       return storedNames.equals(inputNames)
           ? storedIndex
-          : findClaimingInput(allIndexes, storedIndex, storedName);
+          : findClaimingInput(allIndexes, storedIndex, describeMismatch(storedIndex, storedName));
     }
     Predicate<Integer> hasName = index -> inputNames.get(index).equals(storedName);
     List<Predicate<Integer>> criteria =
@@ -115,39 +123,33 @@ public final class InputMatcher {
       return candidates.getFirst();
     }
     if (candidates.size() == 2) {
-      return findClaimingInput(candidates, storedIndex, storedName);
+      return findClaimingInput(candidates, storedIndex, describeMismatch(storedIndex, storedName));
     }
     throw createMismatchError(storedIndex, storedName);
   }
 
-  private int findClaimingInput(
-      List<Integer> candidates, int storedIndex, @Nullable String storedName) {
+  private int findClaimingInput(List<Integer> candidates, int storedIndex, String problem) {
     return findNamedInput(candidates, CLAIM_PREFIX + storedIndex)
         .orElseThrow(
             () ->
                 new IllegalStateException(
                     "%s. Call withInputName(\"%s\") on the input that should receive it"
-                        .formatted(
-                            describeMismatch(storedIndex, storedName),
-                            CLAIM_PREFIX + storedIndex)));
+                        .formatted(problem, CLAIM_PREFIX + storedIndex)));
   }
 
   private Optional<Integer> findNamedInput(List<Integer> candidates, String name) {
     return candidates.stream().filter(index -> name.equals(inputs.get(index).name())).findFirst();
   }
 
-  private IllegalStateException createMismatchError(int storedIndex, @Nullable String storedName) {
+  private IllegalStateException createMismatchError(int storedIndex, String storedName) {
     return new IllegalStateException(
         describeMismatch(storedIndex, storedName)
             + ". Apply it with a job that has the earlier inputs");
   }
 
-  private String describeMismatch(int storedIndex, @Nullable String storedName) {
-    return "The event belongs to input %d%s of an earlier job, which matches no single one of the stage's inputs %s"
-        .formatted(
-            storedIndex,
-            storedName == null ? "" : " (" + storedName + ")",
-            inputNames.subList(0, inputs.size()));
+  private String describeMismatch(int storedIndex, String storedName) {
+    return "The event belongs to input %d (%s) of an earlier job, which matches no single one of the stage's inputs %s"
+        .formatted(storedIndex, storedName, inputNames.subList(0, inputs.size()));
   }
 
   private static String describeInput(StageInput<?, ?> input) {

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.protobuf.ByteString;
 import io.keyflow.api.FailurePolicy;
 import io.keyflow.api.Job;
+import io.keyflow.api.KeyedStream;
 import io.keyflow.api.codec.ByteReader;
 import io.keyflow.api.codec.ByteWriter;
 import io.keyflow.api.codec.Codec;
@@ -41,6 +42,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
@@ -130,6 +132,7 @@ class RejectedRecordResubmissionTest {
           List.of(
               createSourceRecord(new Event(OTHER_KEY, KEY, 0).toJson())
                   .setStage("second")
+                  .setInputNames("first")
                   .setInputIndex(0)
                   .setKey(ByteString.copyFromUtf8(KEY)),
               ResubmittedRecord.newBuilder()
@@ -284,6 +287,7 @@ class RejectedRecordResubmissionTest {
                   .setSource("former")
                   .setOffset(7)
                   .setStage("first")
+                  .setInputNames(TestCluster.SOURCE_NAME)
                   .setLate(false)
                   .setTimestampMillis(Long.MAX_VALUE - 1)
                   .setKey(ByteString.copyFromUtf8(KEY))));
@@ -357,6 +361,20 @@ class RejectedRecordResubmissionTest {
             .toList());
 
     assertThat(resubmitEvents(Codecs.LONG)).containsExactly(1L);
+  }
+
+  @Test
+  void resubmitsAnEventOfVersion020OnlyToTheInputThatClaimsIt() throws IOException {
+    addResubmission(
+        List.of(
+            createSourceRecord("7")
+                .setStage("first")
+                .setInputIndex(0)
+                .setKey(ByteString.copyFromUtf8(KEY))));
+
+    assertThat(resubmitEvents(Codecs.LONG)).isEmpty();
+    assertThat(resubmitEvents(Codecs.LONG, input -> input.withInputName("input-0")))
+        .containsExactly(7L);
   }
 
   @Test
@@ -482,18 +500,25 @@ class RejectedRecordResubmissionTest {
               createSourceRecord(value instanceof Enum<?> ? "\"" + value + "\"" : "null")
                   .setStage("first")
                   .setKey(ByteString.copyFromUtf8(KEY))
+                  .setInputNames(TestCluster.SOURCE_NAME)
                   .setPayload(decodeField(lines.getFirst(), "payload"))
                   .setSchema(decodeField(lines.getFirst(), "schema"))));
     }
   }
 
   private <T> List<T> resubmitEvents(Codec<T> codec) {
+    return resubmitEvents(codec, UnaryOperator.identity());
+  }
+
+  private <T> List<T> resubmitEvents(Codec<T> codec, UnaryOperator<KeyedStream<T>> inputChange) {
     List<T> events = new ArrayList<>();
     Job job =
         builder ->
-            CountingJob.readEvents(builder)
-                .map(_ -> events.getFirst())
-                .keyBy(codec, _ -> KEY)
+            inputChange
+                .apply(
+                    CountingJob.readEvents(builder)
+                        .map(_ -> events.getFirst())
+                        .keyBy(codec, _ -> KEY))
                 .<T>process("first", (event, _) -> events.add(event));
     try (var cluster = new TestCluster(1, 1).startJob(job, 1, Map.of())) {
       finishResubmissions(cluster);

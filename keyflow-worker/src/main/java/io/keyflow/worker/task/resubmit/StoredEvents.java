@@ -39,19 +39,6 @@ final class StoredEvents {
             ? List.of()
             : List.of(record.getInputNames().split(" ", -1));
     var matcher = new InputMatcher(stage, jobFingerprint);
-    // Release 0.2.0 stored no names, so only the source can contradict its index.
-    if (inputNames.isEmpty()
-        && !matcher.hasEqualInputs()
-        && record.getInputIndex() < stage.inputs().size()
-        && (sourceName == null
-            || stage
-                .inputs()
-                .get(record.getInputIndex())
-                .origins()
-                .sourceNames()
-                .contains(sourceName))) {
-      return record.getInputIndex();
-    }
     return matcher.findInputIndex(
         record.getInputIndex(),
         inputNames,
