@@ -141,6 +141,9 @@ public final class BenchCommand implements Subcommand {
       if (OutputProbe.JOB_CLASS_NAME.equals(clusterOptions.settings.get(JOB_CLASS_KEY))) {
         load.startOutputProbe();
       }
+      if (faultOptions.hasNoise()) {
+        benchmark.startNoise(workload.seed());
+      }
       benchmark.prepareState(workload);
       report =
           drain

@@ -43,7 +43,23 @@ final class FaultOptions {
           "Runs each N workers in a network namespace of their own. Default, if a fault concerns a machine: 8 for peyto, else 1.")
   private @Nullable Integer workersPerMachine;
 
+  @Option(
+      names = "--noise",
+      description =
+          "A fifth of the worker machines lose half of their CPU time in irregular bursts, for the whole run.")
+  private boolean hasNoise;
+
+  boolean hasNoise() {
+    return hasNoise;
+  }
+
   List<FaultKind> listFaults() {
+    checkSetting(
+        !hasNoise
+            || Collections.disjoint(kinds, List.of(FaultKind.RESTART_ALL, FaultKind.LOSE_ZONE)),
+        "--fault",
+        kinds,
+        "without restart-all and lose-zone, which would end the processes that --noise slows");
     checkSetting(repeatCount >= 1 && repeatCount <= 200, "--repeat", repeatCount, "from 1 to 200");
     return Collections.nCopies(repeatCount, kinds).stream()
         .flatMap(List::stream)
@@ -57,8 +73,12 @@ final class FaultOptions {
 
   /** Returns nothing if all nodes share the loopback interface. */
   Optional<Integer> getWorkersPerMachine(Profile profile, int workerCount) {
-    int lostCount = kinds.stream().mapToInt(FaultKind::getLostWorkerMachineCount).max().orElse(0);
-    if (workersPerMachine == null && kinds.stream().noneMatch(FaultKind::losesMachine)) {
+    int lostCount =
+        kinds.stream().mapToInt(FaultKind::getLostWorkerMachineCount).max().orElse(0)
+            + (hasNoise ? 1 : 0);
+    if (workersPerMachine == null
+        && !hasNoise
+        && kinds.stream().noneMatch(FaultKind::losesMachine)) {
       return Optional.empty();
     }
     int count = workersPerMachine == null ? profile.cluster.workersPerMachine() : workersPerMachine;

@@ -1,5 +1,7 @@
 package io.keyflow.bench.command;
 
+import static java.util.Objects.requireNonNull;
+
 import io.keyflow.bench.StepLog;
 import io.keyflow.bench.check.Event;
 import io.keyflow.bench.check.EventLogChecker;
@@ -9,6 +11,7 @@ import io.keyflow.bench.cluster.ClusterMonitor;
 import io.keyflow.bench.cluster.KafkaTopic;
 import io.keyflow.bench.cluster.ResourceUsage;
 import io.keyflow.bench.cluster.TestCluster;
+import io.keyflow.bench.fault.CpuNoise;
 import io.keyflow.bench.fault.FaultInjector;
 import io.keyflow.bench.fault.FaultKind;
 import io.keyflow.bench.fault.FaultSchedule;
@@ -55,6 +58,7 @@ final class LocalBenchmark implements AutoCloseable {
   private final LoadGenerator load;
   private final ClusterMonitor monitor;
   private final Random random = new Random();
+  private @Nullable CpuNoise noise;
   private long preloadScansPerSecond;
 
   /** The resource usage of each group of processes at one instant. */
@@ -69,6 +73,16 @@ final class LocalBenchmark implements AutoCloseable {
     this.cluster = cluster;
     this.load = load;
     monitor = new ClusterMonitor(cluster.getAdmin());
+  }
+
+  /** Slows a fifth of the worker machines until {@link #close}. No fault is injected into them. */
+  void startNoise(long seed) {
+    noise = new CpuNoise(cluster, requireNonNull(machines, "noise needs separate machines"), seed);
+    StepLog.printStep("Started the noise on %s", noise.getWorkers());
+  }
+
+  private List<String> getNoisyWorkers() {
+    return noise == null ? List.of() : noise.getWorkers();
   }
 
   /**
@@ -192,6 +206,7 @@ final class LocalBenchmark implements AutoCloseable {
     var analysis =
         new RecoveryAnalysis(load.getTimeline(), cluster.getNodeNames(NodeRole.WORKER).size());
     var injector = new FaultInjector(cluster, machines, random);
+    injector.excludeWorkers(getNoisyWorkers());
     LoadClock.sleepUntil(plan.timeMillis());
     long faultMillis = LoadClock.getMillis();
     kind.injectFault(injector);
@@ -232,11 +247,12 @@ final class LocalBenchmark implements AutoCloseable {
   }
 
   private void waitUntilStable() {
+    // A noisy machine may be drained.
+    var workers = new ArrayList<>(cluster.getNodeNames(NodeRole.WORKER));
+    workers.removeAll(getNoisyWorkers());
     cluster
         .getAdmin()
-        .waitUntilStable(
-            cluster.getNodeNames(NodeRole.WORKER),
-            machines != null && cluster.getCheckpointConfig().backups());
+        .waitUntilStable(workers, machines != null && cluster.getCheckpointConfig().backups());
   }
 
   private ObjectNode finishRun(Interval measured, List<FaultRecord> faults)
@@ -250,7 +266,8 @@ final class LocalBenchmark implements AutoCloseable {
     StepLog.printStep("Removing the cluster");
     return BenchReport.createReport(
             merged, monitor.createRecord(), events, faults, violations.getSummary())
-        .put("preload_scans_per_second", preloadScansPerSecond);
+        .put("preload_scans_per_second", preloadScansPerSecond)
+        .put("noisy_worker_count", getNoisyWorkers().size());
   }
 
   private Usage measureUsage() {
@@ -277,5 +294,8 @@ final class LocalBenchmark implements AutoCloseable {
   @Override
   public void close() {
     monitor.close();
+    if (noise != null) {
+      noise.close();
+    }
   }
 }

@@ -61,6 +61,11 @@ public final class FaultInjector {
     return unselectedWorkers.remove(random.nextInt(unselectedWorkers.size()));
   }
 
+  /** Keeps {@link #selectWorker} from returning any of {@code workers}. */
+  public void excludeWorkers(List<String> workers) {
+    unselectedWorkers.removeAll(workers);
+  }
+
   /** Returns a random broker other than the first, which is Kafka's only controller. */
   public String selectBroker() {
     List<String> brokers = cluster.getNodeNames(NodeRole.KAFKA);
@@ -220,7 +225,8 @@ public final class FaultInjector {
   public void throttleNode(String node) {
     addUndoAction(
         node,
-        new ProcessThrottle(cluster.getProcesses(), List.of(node), Duration.ofMillis(5), 9)::close);
+        new ProcessThrottle(cluster.getProcesses(), List.of(node), () -> Duration.ofMillis(5), 9)
+            ::close);
   }
 
   /** Stops the workers of one machine for half of the time, in bursts that make queries late. */
@@ -229,7 +235,8 @@ public final class FaultInjector {
     unselectedWorkers.removeAll(workers);
     affectedNodes.addAll(workers);
     undoActions.push(
-        new ProcessThrottle(cluster.getProcesses(), workers, Duration.ofMillis(150), 1)::close);
+        new ProcessThrottle(cluster.getProcesses(), workers, () -> Duration.ofMillis(150), 1)
+            ::close);
   }
 
   /** Drops the packets between two worker machines, both of which still reach all others. */

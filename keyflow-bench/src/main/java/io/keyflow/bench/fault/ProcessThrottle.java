@@ -5,6 +5,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.Supplier;
 
 /**
  * Slows processes by stopping and resuming them together, several times a second, on its own
@@ -17,19 +18,26 @@ final class ProcessThrottle implements AutoCloseable {
   private final CompletableFuture<?> completion;
   private volatile boolean isClosed;
 
+  /** Each pause lasts {@code pauseToRunRatio} times as long as the preceding run time. */
   ProcessThrottle(
-      LocalCluster processes, List<String> nodes, Duration runTime, int pauseToRunRatio) {
+      LocalCluster processes,
+      List<String> nodes,
+      Supplier<Duration> runTimes,
+      int pauseToRunRatio) {
     completion =
         CompletableFuture.runAsync(
-            () -> alternateSignals(processes, nodes, runTime, pauseToRunRatio),
+            () -> alternateSignals(processes, nodes, runTimes, pauseToRunRatio),
             Thread.ofPlatform().name("throttle").daemon()::start);
   }
 
   private void alternateSignals(
-      LocalCluster processes, List<String> nodes, Duration runTime, int pauseToRunRatio) {
+      LocalCluster processes,
+      List<String> nodes,
+      Supplier<Duration> runTimes,
+      int pauseToRunRatio) {
     while (!isClosed) {
       long resumedNanos = System.nanoTime();
-      LockSupport.parkNanos(runTime.toNanos());
+      LockSupport.parkNanos(runTimes.get().toNanos());
       processes.sendSignal(nodes, "STOP");
       LockSupport.parkNanos(
           Math.min(MAX_PAUSE_NANOS, pauseToRunRatio * (System.nanoTime() - resumedNanos)));

@@ -8,12 +8,14 @@ import io.keyflow.bench.check.Event;
 import io.keyflow.bench.check.Violations;
 import io.keyflow.bench.report.Timeline.Distribution;
 import io.keyflow.coordinator.status.CheckpointStatus;
+import io.keyflow.coordinator.status.RecoveryTimeline;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.function.ToLongFunction;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.HdrHistogram.Histogram;
 import tools.jackson.databind.node.ArrayNode;
 import tools.jackson.databind.node.ObjectNode;
@@ -148,9 +150,11 @@ public final class BenchReport {
     }
     if (entries.stream().allMatch(entry -> entry.hasNonNull("recovery_seconds"))) {
       long[] millis = sortMillis(entries, "recovery_seconds");
-      summary.put("serving_seconds", getMedian(sortMillis(entries, "serving_seconds")) / 1e3);
       summary.put("recovery_seconds", getMedian(millis) / 1e3);
       summary.put("max_recovery_seconds", millis[millis.length - 1] / 1e3);
+    }
+    if (entries.stream().allMatch(entry -> entry.hasNonNull("serving_seconds"))) {
+      summary.put("serving_seconds", getMedian(sortMillis(entries, "serving_seconds")) / 1e3);
     }
     summary.set("first_recovery_seconds", entries.getFirst().path("recovery_seconds"));
     long[] counts =
@@ -192,12 +196,16 @@ public final class BenchReport {
             invalidReasons.add(
                 "No 10 consecutive good seconds within %.0f s of %s"
                     .formatted(interval.toSeconds(), fault.kind())));
+    List<RecoveryTimeline> attempts = selectAttempts(interval);
     entry.putNull("serving_seconds");
-    recoveryMillis.ifPresent(
-        millis ->
-            entry.put(
-                "serving_seconds",
-                analysis.findServingMillis(interval.startMillis(), millis) / 1e3));
+    // Queries that are late after every worker serves have another cause, such as a slow machine.
+    LongStream.concat(recoveryMillis.stream(), findAllServingMillis(attempts, interval).stream())
+        .min()
+        .ifPresent(
+            millis ->
+                entry.put(
+                    "serving_seconds",
+                    analysis.findServingMillis(interval.startMillis(), millis) / 1e3));
     entry.put("refusal_ms", analysis.getRefusalMillis(interval));
     addCounts(entry, interval);
     addCheckpointPosition(entry, interval.startMillis());
@@ -209,18 +217,28 @@ public final class BenchReport {
         "phases",
         Json.MAPPER.valueToTree(
             eventAnalysis.listPhases(new Interval(interval.startMillis(), recoveryEndMillis))));
-    var origins =
-        new Interval(
-            interval.startMillis() - MAX_ORIGIN_LEAD_MILLIS,
-            interval.endMillis() - MAX_ORIGIN_LEAD_MILLIS);
-    entry.set(
-        "timelines",
-        Json.MAPPER.valueToTree(
-            cluster.recoveries().stream()
-                .filter(recovery -> origins.containsTime(recovery.originTimeMs()))
-                .toList()));
+    entry.set("timelines", Json.MAPPER.valueToTree(attempts));
     checkSchedule("after " + fault.kind(), interval);
     return entry;
+  }
+
+  private List<RecoveryTimeline> selectAttempts(Interval fault) {
+    var origins =
+        new Interval(
+            fault.startMillis() - MAX_ORIGIN_LEAD_MILLIS,
+            fault.endMillis() - MAX_ORIGIN_LEAD_MILLIS);
+    return cluster.recoveries().stream()
+        .filter(recovery -> origins.containsTime(recovery.originTimeMs()))
+        .toList();
+  }
+
+  /** Returns the time from the fault until the leader saw all workers serve in the last attempt. */
+  private static OptionalLong findAllServingMillis(
+      List<RecoveryTimeline> attempts, Interval fault) {
+    Long servingMillis = attempts.isEmpty() ? null : attempts.getLast().servingMs();
+    return servingMillis == null
+        ? OptionalLong.empty()
+        : OptionalLong.of(attempts.getLast().originTimeMs() + servingMillis - fault.startMillis());
   }
 
   /** Adds the time since the start of the latest durable checkpoint, and of one in progress. */

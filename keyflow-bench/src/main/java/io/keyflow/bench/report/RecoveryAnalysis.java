@@ -42,8 +42,9 @@ public final class RecoveryAnalysis {
   }
 
   /**
-   * Returns the time from a fault to the end of the last query of its recovery that waited longer
-   * than a good one. Every key is answered again by then, though perhaps with stale state.
+   * Returns the time from a fault to the end of the last query that was sent within {@code
+   * recoveryMillis} of it and waited longer than a good one. Every key is answered again by then,
+   * though perhaps with stale state.
    */
   public long findServingMillis(long faultMillis, long recoveryMillis) {
     long endMillis = faultMillis;

@@ -20,6 +20,7 @@ public final class ReportSummary {
             "seed",
             "worker_count",
             "worker_core_count",
+            "noisy_worker_count",
             "steady_seconds",
             "preload_scans_per_second"));
     lines.add(
@@ -52,6 +53,7 @@ public final class ReportSummary {
             "checkpoint_bytes",
             "checkpoint_p99_ms",
             "max_checkpoint_gap_seconds",
+            "good_query_share",
             "not_good_query_count",
             "new_attempt_count"));
     for (JsonNode fault : report.path("faults")) {
@@ -106,6 +108,7 @@ public final class ReportSummary {
                             "recovery_seconds",
                             "max_recovery_seconds",
                             "first_recovery_seconds",
+                            "serving_seconds",
                             "fault_not_good_query_count",
                             "max_fault_not_good_query_count")));
     report

@@ -10,6 +10,8 @@ import io.keyflow.bench.check.Violations;
 import io.keyflow.bench.workload.Shard;
 import io.keyflow.bench.workload.Workload;
 import io.keyflow.coordinator.status.CheckpointStatus;
+import io.keyflow.coordinator.status.RecoveryTimeline;
+import io.keyflow.protocol.metadata.RecoveryRecord;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -27,6 +29,7 @@ class BenchReportTest {
   private final Timeline timeline = new Timeline();
   private final List<Event> events = new ArrayList<>();
   private final List<CheckpointStatus> checkpoints = new ArrayList<>();
+  private final List<RecoveryTimeline> recoveries = new ArrayList<>();
   private List<FaultRecord> faults = List.of(createFault(FAULT_MILLIS, MEASURED.endMillis()));
 
   @BeforeEach
@@ -64,6 +67,19 @@ class BenchReportTest {
 
     assertThat(createReport(4).path("recovery_seconds").isNull()).isTrue();
     assertThat(createReport(4).path("valid").asBoolean()).isFalse();
+  }
+
+  @Test
+  void servingTimeIgnoresQueriesThatAreLateAfterAllWorkersServe() {
+    addToSlots(Counter.GOOD_QUERIES, new Interval(FAULT_MILLIS, 40_000), -50);
+    addToSlots(Counter.MAX_LATENCY_MILLIS, new Interval(FAULT_MILLIS, 10_100), 450);
+    addToSlots(Counter.MAX_LATENCY_MILLIS, new Interval(10_500, 40_000), 200);
+    recoveries.add(
+        RecoveryTimeline.fromRecord(
+            RecoveryRecord.newBuilder().setOriginTimeMillis(9_980).setServingMillis(460).build()));
+
+    assertThat(createReport(4).path("recovery_seconds").isNull()).isTrue();
+    assertThat(createReport(4).path("serving_seconds").asDouble()).isEqualTo(0.45);
   }
 
   @Test
@@ -231,7 +247,7 @@ class BenchReportTest {
             List.of(createRecord(0), createRecord(1)), Duration.ZERO, violations);
     var cluster =
         new ClusterRecord(
-            List.of(new ClusterRecord.Sample(0, workerCount, 0, 0, 0)), checkpoints, List.of());
+            List.of(new ClusterRecord.Sample(0, workerCount, 0, 0, 0)), checkpoints, recoveries);
     return BenchReport.createReport(load, cluster, events, faults, violations.getSummary());
   }
 }
