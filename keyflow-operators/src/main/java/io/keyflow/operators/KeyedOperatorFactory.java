@@ -4,23 +4,79 @@ import io.keyflow.api.evolution.StageMigration;
 import io.keyflow.api.evolution.StageSchema;
 import io.keyflow.api.graph.StageNode;
 import io.keyflow.operators.call.CallGuard;
+import io.keyflow.operators.call.StateSlots;
 import io.keyflow.operators.record.OperatorOutput;
 import io.keyflow.state.CopyLoader;
 import io.keyflow.state.DetachedKeyGroup;
+import io.keyflow.state.store.KeyedStore;
 import io.keyflow.state.store.StoreFactory;
 import java.util.function.IntFunction;
 
 /** Creates one worker's operators and detached key groups for one stage. Thread-safe. */
 public final class KeyedOperatorFactory<O> {
   private final StageNode<O> stage;
+  private final StageSchema schema;
+  private final StateSlots slots;
   private final StoreFactory stores;
+
+  /** Creates the factory of a stage that has no earlier job. */
+  public KeyedOperatorFactory(StageNode<O> stage, long hashSeed) {
+    this(stage, StageSchema.of(stage), hashSeed);
+  }
 
   /**
    * Creates a factory. {@code hashSeed} should be random, so that input cannot force collisions.
+   *
+   * @param schema the stage's part of {@link io.keyflow.api.evolution.JobComparison#schema}
    */
-  public KeyedOperatorFactory(StageNode<O> stage, long hashSeed) {
+  public KeyedOperatorFactory(StageNode<O> stage, StageSchema schema, long hashSeed) {
+    this(
+        stage,
+        schema,
+        new StoreFactory(StateLayouts.createLayout(schema, stage.timeToLive()), hashSeed));
+  }
+
+  private KeyedOperatorFactory(StageNode<O> stage, StageSchema schema, StoreFactory stores) {
     this.stage = stage;
-    this.stores = new StoreFactory(StateLayouts.createLayout(stage), hashSeed);
+    this.schema = schema;
+    this.stores = stores;
+    slots = new StateSlots(stage, schema);
+  }
+
+  /** Creates the factory of the stage in a later job. Neither factory refers to the other. */
+  public <P> KeyedOperatorFactory<P> createSuccessor(
+      StageNode<P> nextStage, StageSchema nextSchema) {
+    return new KeyedOperatorFactory<>(
+        nextStage,
+        nextSchema,
+        stores.createSuccessor(StateLayouts.createLayout(nextSchema, nextStage.timeToLive())));
+  }
+
+  /**
+   * Returns whether the operators and copies of a predecessor are valid in this factory. Otherwise
+   * they belong to a dropped stage or to another history, and must be closed.
+   */
+  public boolean canTakeOver(KeyedOperatorFactory<?> previous) {
+    return schema.continues(previous.schema);
+  }
+
+  /**
+   * Creates an operator with the key groups, undo log, deltas and watches of {@code previous}, in
+   * time that does not depend on their size (J3). It requires {@link #canTakeOver}. Afterwards,
+   * {@code previous} may only be closed, which has no effect, and its readers own no key group.
+   */
+  public KeyedOperator takeOver(
+      KeyedOperator previous, OperatorOutput<O> output, CallGuard guard, String jobFingerprint) {
+    KeyedStore store = stores.takeOver(((StageOperator<?>) previous).getStore());
+    return new StageOperator<>(stage, slots, store, output, guard, jobFingerprint);
+  }
+
+  /**
+   * Returns a loader that continues the copies and the kept deltas of {@code previous}. It requires
+   * {@link #canTakeOver}. This factory's operators adopt those copies as they are.
+   */
+  public CopyLoader takeOver(CopyLoader previous) {
+    return stores.takeOver(previous);
   }
 
   /** Creates an operator without key groups, whose calls nobody supervises. */
@@ -35,7 +91,7 @@ public final class KeyedOperatorFactory<O> {
    */
   public KeyedOperator createOperator(
       OperatorOutput<O> output, CallGuard guard, String jobFingerprint) {
-    return new StageOperator<>(stage, stores.createStore(), output, guard, jobFingerprint);
+    return new StageOperator<>(stage, slots, stores.createStore(), output, guard, jobFingerprint);
   }
 
   /**
@@ -63,10 +119,13 @@ public final class KeyedOperatorFactory<O> {
    * @throws io.keyflow.api.evolution.IncompatibleSchemaException if the state cannot be converted
    */
   public IntFunction<DetachedKeyGroup> planRestore(StageSchema storedSchema) {
-    StageMigration migration = StageMigration.plan(storedSchema, StageSchema.of(stage));
+    if (!schema.states().equals(StageSchema.of(stage).states())) {
+      return this::createDetachedKeyGroup;
+    }
+    StageMigration migration = StageMigration.plan(storedSchema, schema);
     if (migration.isIdentity()) {
       return this::createDetachedKeyGroup;
     }
-    return stores.planMigration(StateLayouts.createLayout(storedSchema), migration);
+    return stores.planMigration(StateLayouts.createLayout(storedSchema, null), migration);
   }
 }

@@ -3,11 +3,11 @@ package io.keyflow.operators;
 import io.keyflow.api.codec.ByteReader;
 import io.keyflow.api.graph.StageNode;
 import io.keyflow.api.state.MapStateDescriptor;
+import io.keyflow.operators.call.StateSlots;
 import io.keyflow.operators.record.RecordLayout;
 import io.keyflow.state.store.KeyedStore;
 import io.keyflow.state.store.MapEntryPrefetcher;
 import java.util.Arrays;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -35,10 +35,12 @@ final class MapLookahead {
   }
 
   /** Returns null if the stage has no map. */
-  static @Nullable MapLookahead createIfNeeded(StageNode<?> stage, KeyedStore store) {
+  static @Nullable MapLookahead createIfNeeded(
+      StageNode<?> stage, StateSlots slots, KeyedStore store) {
     int[] mapSlots =
-        IntStream.range(0, stage.states().size())
-            .filter(slot -> stage.states().get(slot) instanceof MapStateDescriptor)
+        stage.states().stream()
+            .filter(MapStateDescriptor.class::isInstance)
+            .mapToInt(slots::getSlot)
             .toArray();
     return mapSlots.length == 0 ? null : new MapLookahead(stage, store, mapSlots);
   }

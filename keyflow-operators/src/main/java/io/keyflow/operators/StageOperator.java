@@ -8,6 +8,7 @@ import io.keyflow.operators.call.CallGuard;
 import io.keyflow.operators.call.CallTimeoutException;
 import io.keyflow.operators.call.FunctionCaller;
 import io.keyflow.operators.call.FunctionContext;
+import io.keyflow.operators.call.StateSlots;
 import io.keyflow.operators.call.TimerLoopDetector;
 import io.keyflow.operators.held.HeldEvents;
 import io.keyflow.operators.held.HeldItem;
@@ -41,6 +42,7 @@ public final class StageOperator<O> implements KeyedOperator {
   private static final int MAX_PROCESSING_TIMERS_PER_RECORD = 64;
 
   private final StageNode<O> stage;
+  private final StateSlots slots;
   private final InputMatcher inputs;
   private final KeyedStore store;
   private final HeldKeys<O> heldKeys;
@@ -64,16 +66,18 @@ public final class StageOperator<O> implements KeyedOperator {
 
   StageOperator(
       StageNode<O> stage,
+      StateSlots slots,
       KeyedStore store,
       OperatorOutput<O> output,
       CallGuard guard,
       String jobFingerprint) {
     this.stage = stage;
+    this.slots = slots;
     this.store = store;
     inputs = new InputMatcher(stage, jobFingerprint);
-    caller = new FunctionCaller<>(stage, inputs, store, output, guard, timerLoops);
+    caller = new FunctionCaller<>(stage, slots, inputs, store, output, guard, timerLoops);
     resetCaller(null);
-    mapLookahead = MapLookahead.createIfNeeded(stage, store);
+    mapLookahead = MapLookahead.createIfNeeded(stage, slots, store);
     heldKeys = new HeldKeys<>(stage, this, store, jobFingerprint);
   }
 
@@ -95,7 +99,13 @@ public final class StageOperator<O> implements KeyedOperator {
     GroupedKey key = getCurrentKey();
     caller =
         new FunctionCaller<>(
-            stage, inputs, store, caller.getOutput().createSuccessor(), newGuard, timerLoops);
+            stage,
+            slots,
+            inputs,
+            store,
+            caller.getOutput().createSuccessor(),
+            newGuard,
+            timerLoops);
     resetCaller(null);
     byte[] batch = currentBatch;
     currentBatch = null;
@@ -285,12 +295,16 @@ public final class StageOperator<O> implements KeyedOperator {
 
   @Override
   public ViewReader createViewReader() {
-    return new StageViewReader(stage, store.createReader());
+    return new StageViewReader(stage, slots, store.createReader());
   }
 
   @Override
   public void close() {
     store.close();
+  }
+
+  KeyedStore getStore() {
+    return store;
   }
 
   /** Hashes and prefetches the keys of the next records, and returns how many there are. */
@@ -468,7 +482,7 @@ public final class StageOperator<O> implements KeyedOperator {
     if (FunctionCaller.needsReplacementAfter(failure)) {
       caller =
           new FunctionCaller<>(
-              stage, inputs, store, caller.getOutput(), caller.getGuard(), timerLoops);
+              stage, slots, inputs, store, caller.getOutput(), caller.getGuard(), timerLoops);
     }
     caller.setOutputIdle(isOutputIdle);
 

@@ -42,7 +42,7 @@ public final class StateExporter {
 
   public StateExporter(StageSchema stage, long hashSeed) {
     this.stage = stage;
-    this.stores = new StoreFactory(StateLayouts.createLayout(stage), hashSeed);
+    this.stores = new StoreFactory(StateLayouts.createLayout(stage, null), hashSeed);
   }
 
   /** Creates an empty key group, to which the caller applies the blocks, and which it closes. */

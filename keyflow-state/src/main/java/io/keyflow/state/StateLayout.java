@@ -1,6 +1,11 @@
 package io.keyflow.state;
 
+import io.keyflow.api.evolution.MapKeyConverter;
+import io.keyflow.api.evolution.StageSchema;
+import io.keyflow.api.evolution.ValueConverter;
 import java.util.List;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The states that every key of a store can have. A state is identified by its index in {@code
@@ -10,13 +15,13 @@ import java.util.List;
  */
 public record StateLayout(List<Slot> slots, long ttlMillis) {
   public static final long NO_TTL = 0;
-  private static final int MAX_SLOT_COUNT = 0xFFFF;
 
   public StateLayout {
     slots = List.copyOf(slots);
-    if (slots.size() > MAX_SLOT_COUNT) {
+    if (slots.size() > StageSchema.MAX_SLOT_COUNT) {
       throw new IllegalArgumentException(
-          "A stage has %d states; the limit is %d".formatted(slots.size(), MAX_SLOT_COUNT));
+          "A stage has %d states; the limit is %d"
+              .formatted(slots.size(), StageSchema.MAX_SLOT_COUNT));
     }
     if (ttlMillis < 0) {
       throw new IllegalArgumentException("ttlMillis must not be negative, but is " + ttlMillis);
@@ -32,6 +37,16 @@ public record StateLayout(List<Slot> slots, long ttlMillis) {
     return slot < slots.size() && slots.get(slot).kind() == SlotKind.MAP;
   }
 
+  /** Returns whether every entry and record of {@code earlier} fits this layout. */
+  public boolean extendsLayout(StateLayout earlier) {
+    return slots.size() >= earlier.slots.size()
+        && IntStream.range(0, earlier.slots.size())
+            .allMatch(
+                slot ->
+                    slots.get(slot).kind() == earlier.slots.get(slot).kind()
+                        && slots.get(slot).maxLength() >= earlier.slots.get(slot).maxLength());
+  }
+
   /** The structure of a state. */
   public enum SlotKind {
     VALUE,
@@ -43,30 +58,49 @@ public record StateLayout(List<Slot> slots, long ttlMillis) {
    * One state.
    *
    * @param maxLength the element count beyond which an append drops the oldest element
-   * @param isPagedList whether the list can be read in pages, which costs each key 4 bytes
+   * @param valueConverters element {@code n} converts a value of version {@code n} to the next.
+   *     Their count is the version that writes store
+   * @param keyConverter null unless the state is a map whose keys have changed their binary form
+   * @param isDropped whether the state's contents are ignored, and removed in the background
    */
-  public record Slot(SlotKind kind, int maxLength, boolean isPagedList) {
+  public record Slot(
+      SlotKind kind,
+      int maxLength,
+      List<ValueConverter> valueConverters,
+      @Nullable MapKeyConverter keyConverter,
+      boolean isDropped) {
     public Slot {
       if (maxLength < 1 || (kind != SlotKind.LIST && maxLength != 1)) {
         throw new IllegalArgumentException(
             "maxLength %d is not valid for a %s state".formatted(maxLength, kind));
       }
+      valueConverters = List.copyOf(valueConverters);
+    }
+
+    /** Creates the slot of a state that has never changed. */
+    public Slot(SlotKind kind, int maxLength) {
+      this(kind, maxLength, List.of(), null, false);
+    }
+
+    public int getVersion() {
+      return valueConverters.size();
+    }
+
+    /** Returns whether stored bytes can differ from those of the present codecs. */
+    public boolean hasConversions() {
+      return !valueConverters.isEmpty() || keyConverter != null;
     }
 
     public static Slot ofValue() {
-      return new Slot(SlotKind.VALUE, 1, false);
+      return new Slot(SlotKind.VALUE, 1);
     }
 
     public static Slot ofList(int maxLength) {
-      return new Slot(SlotKind.LIST, maxLength, false);
-    }
-
-    public static Slot ofPagedList(int maxLength) {
-      return new Slot(SlotKind.LIST, maxLength, true);
+      return new Slot(SlotKind.LIST, maxLength);
     }
 
     public static Slot ofMap() {
-      return new Slot(SlotKind.MAP, 1, false);
+      return new Slot(SlotKind.MAP, 1);
     }
   }
 }

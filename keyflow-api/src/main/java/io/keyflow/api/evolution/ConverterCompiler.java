@@ -2,7 +2,6 @@ package io.keyflow.api.evolution;
 
 import io.keyflow.api.codec.ByteReader;
 import io.keyflow.api.codec.ByteWriter;
-import io.keyflow.api.codec.Codec;
 import io.keyflow.api.codec.Codecs;
 import io.keyflow.api.codec.Schema;
 import io.keyflow.api.codec.Schema.Kind;
@@ -44,7 +43,8 @@ final class ConverterCompiler {
         if (!stored.names().equals(current.names()) && !isWidenedInteger) {
           throw createTypeChangeError(path, stored, current);
         }
-        yield createCopier(StoredValues.getScalarCodec(stored.kind()));
+        Kind kind = stored.kind();
+        yield (input, output) -> BinaryForms.copyScalar(kind, input, output);
       }
       case ENUM -> compileEnum(path, stored, current);
       case UNION -> compileUnion(path, stored, current);
@@ -78,10 +78,6 @@ final class ConverterCompiler {
           "converter %s became %s, which may interpret the stored values differently. Keep the converter and its class name."
               .formatted(stored.converterName(), current.converterName()));
     }
-  }
-
-  private static <T> ValueConverter createCopier(Codec<T> codec) {
-    return (input, output) -> codec.encode(codec.decode(input), output);
   }
 
   private static ValueConverter compileEnum(String path, Schema stored, Schema current) {
@@ -192,7 +188,42 @@ final class ConverterCompiler {
         fields.add((input, output) -> output.writeBytes(defaultBytes));
       }
     }
+    int[] retainedOrder =
+        IntStream.of(fieldOrder).filter(index -> index < storedFields.size()).toArray();
+    if (IntStream.range(1, retainedOrder.length)
+        .allMatch(index -> retainedOrder[index - 1] < retainedOrder[index])) {
+      return compileSinglePass(fields, storedFields.size(), fieldOrder);
+    }
     return (input, output) -> convertRecord(fields, fieldOrder, input, output);
+  }
+
+  /** Converts a record whose retained fields keep their order. */
+  private static ValueConverter compileSinglePass(
+      List<ValueConverter> fields, int storedCount, int[] fieldOrder) {
+    List<ValueConverter> steps = new ArrayList<>();
+    int nextStoredIndex = 0;
+    for (int index : fieldOrder) {
+      if (index < storedCount) {
+        fields.subList(nextStoredIndex, index).forEach(field -> steps.add(discardOutput(field)));
+        nextStoredIndex = index + 1;
+      }
+      steps.add(fields.get(index));
+    }
+    fields.subList(nextStoredIndex, storedCount).forEach(field -> steps.add(discardOutput(field)));
+    ValueConverter[] stepArray = steps.toArray(ValueConverter[]::new);
+    return (input, output) -> {
+      for (ValueConverter step : stepArray) {
+        step.convert(input, output);
+      }
+    };
+  }
+
+  private static ValueConverter discardOutput(ValueConverter converter) {
+    return (input, output) -> {
+      int start = output.getPosition();
+      converter.convert(input, output);
+      output.setPosition(start);
+    };
   }
 
   /**
@@ -240,13 +271,8 @@ final class ConverterCompiler {
         writeDefaultValue(
             path + "." + schema.names().get(index), schema.children().get(index), output);
       }
-    } else if (schema.kind() == Kind.DOUBLE) {
-      output.writeDouble(0);
-    } else if (schema.kind() == Kind.FLOAT) {
-      output.writeInt(0);
     } else {
-      // One zero byte encodes false, 0, an empty string and every empty container.
-      output.writeByte(0);
+      BinaryForms.writeZeroValue(schema, output);
     }
   }
 

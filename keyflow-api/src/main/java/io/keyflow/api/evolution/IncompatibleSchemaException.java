@@ -7,7 +7,16 @@ package io.keyflow.api.evolution;
 public final class IncompatibleSchemaException extends RuntimeException {
   private static final long serialVersionUID = 1;
 
-  IncompatibleSchemaException(String path, String cause) {
-    super("Cannot restore " + path + ": " + cause);
+  private final String path;
+  private final String reason;
+
+  IncompatibleSchemaException(String path, String reason) {
+    super("Cannot restore " + path + ": " + reason);
+    this.path = path;
+    this.reason = reason;
+  }
+
+  JobComparison.Change toChange() {
+    return new JobComparison.Change(JobComparison.Kind.REFUSED, path, reason);
   }
 }

@@ -7,13 +7,57 @@ import java.util.ArrayList;
 import java.util.List;
 
 /**
- * Finds fields that an upgrade may have renamed, or moved between nested records. That is
- * indistinguishable from a removal and an addition, which would discard the field's values.
+ * Applies the renames that a job declares, and finds fields that it may have renamed without
+ * declaring it, or moved between nested records. That is indistinguishable from a removal and an
+ * addition, which would discard the field's values.
  */
 final class RenamedFields {
   private record Field(List<String> names, Schema schema) {}
 
   private RenamedFields() {}
+
+  /**
+   * Returns {@code stored} with the field names of {@code current}. Either schema can declare a
+   * rename, so the previous job can take it back.
+   */
+  static Schema applyRenames(Schema stored, Schema current) {
+    if (current.kind() == Schema.Kind.OPTIONAL && stored.kind() != Schema.Kind.OPTIONAL) {
+      return applyRenames(stored, current.children().getFirst());
+    }
+    if (stored.kind() != current.kind() || stored.children().isEmpty()) {
+      return stored;
+    }
+    List<String> names = new ArrayList<>(stored.names());
+    List<Schema> children = new ArrayList<>(stored.children());
+    for (int index = 0; index < children.size(); index++) {
+      int currentIndex = index;
+      if (!names.isEmpty()) {
+        names.set(index, findCurrentName(names, index, children.get(index), current));
+        currentIndex = BinaryForms.getMemberNames(current).indexOf(names.get(index));
+      }
+      if (currentIndex >= 0) {
+        children.set(
+            index, applyRenames(children.get(index), current.children().get(currentIndex)));
+      }
+    }
+    return new Schema(stored.kind(), names, children, stored.converterName(), stored.formerNames());
+  }
+
+  private static String findCurrentName(
+      List<String> storedNames, int storedIndex, Schema storedField, Schema current) {
+    String storedName = storedNames.get(storedIndex);
+    if (!current.names().contains(storedName)) {
+      for (int index = 0; index < current.children().size(); index++) {
+        String name = current.names().get(index);
+        if (!storedNames.contains(name)
+            && (current.children().get(index).formerNames().contains(storedName)
+                || storedField.formerNames().contains(name))) {
+          return name;
+        }
+      }
+    }
+    return storedName;
+  }
 
   /** Returns whether fields are added, each optional and of another kind than all removed ones. */
   static boolean addsOnlyUnrelatedOptionalFields(Schema stored, Schema current) {
@@ -48,7 +92,7 @@ final class RenamedFields {
       List<String> removedNames = removedFields.getFirst().names();
       throw new IncompatibleSchemaException(
           path + "." + String.join(".", removedNames),
-          "removing %s while adding %s suggests a rename. To keep a field's values, keep its record and its type, and annotate it with its stored name, as in @JsonName(\"%s\"). To discard them, remove and add fields in separate upgrades. A held or rejected event needs the removed fields, which may be @Nullable, until it is resolved."
+          "removing %s while adding %s suggests a rename. To keep a field's values, keep its record and its type, and annotate it with its stored name, as in @RenamedFrom(\"%s\"). To discard them, remove and add fields in separate upgrades. A held or rejected event needs the removed fields, which may be @Nullable, until it is resolved."
               .formatted(
                   formatFields(removedFields), formatFields(addedFields), removedNames.getLast()));
     }

@@ -5,22 +5,55 @@ import io.keyflow.api.state.ListStateDescriptor;
 import io.keyflow.api.state.MapStateDescriptor;
 import io.keyflow.api.state.StateDescriptor;
 import io.keyflow.api.state.ValueStateDescriptor;
+import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The stored form of one state.
+ * The stored form of one state, with every earlier form that its stored bytes can have.
  *
  * @param keySchema null unless the state is a map
  * @param valueSchema of the value, a list element or a map value
  * @param maxLength zero unless the state is a list
+ * @param keyConversions element {@code n} converts a map key of version {@code n} to the next
+ * @param valueConversions likewise for values. Their count is the version of {@code valueSchema}
+ * @param isDropped whether a job has removed the state, whose remaining bytes are then ignored
  */
 public record StateSchema(
-    String name, Kind kind, @Nullable Schema keySchema, Schema valueSchema, int maxLength) {
+    String name,
+    Kind kind,
+    @Nullable Schema keySchema,
+    Schema valueSchema,
+    int maxLength,
+    List<Conversion> keyConversions,
+    List<Conversion> valueConversions,
+    boolean isDropped) {
   /** Checkpoints store these names. */
   public enum Kind {
     VALUE,
     LIST,
     MAP
+  }
+
+  /**
+   * A change of the binary form. A change that keeps all bytes valid is not recorded, so {@code to}
+   * need not equal the {@code from} of the next conversion.
+   */
+  public record Conversion(Schema from, Schema to) {
+    public ValueConverter createConverter() {
+      return ValueConverter.create("stored state", from, to);
+    }
+  }
+
+  public StateSchema {
+    keyConversions = List.copyOf(keyConversions);
+    valueConversions = List.copyOf(valueConversions);
+  }
+
+  /** Creates the schema of a state that has never changed. */
+  public StateSchema(
+      String name, Kind kind, @Nullable Schema keySchema, Schema valueSchema, int maxLength) {
+    this(name, kind, keySchema, valueSchema, maxLength, List.of(), List.of(), false);
   }
 
   public static StateSchema of(StateDescriptor descriptor) {
@@ -34,5 +67,48 @@ public record StateSchema(
           new StateSchema(
               map.name(), Kind.MAP, map.keyCodec().getSchema(), map.valueCodec().getSchema(), 0);
     };
+  }
+
+  /** Returns whether {@code other} has the same kind, types and length, whatever its history. */
+  public boolean hasPresentForm(StateSchema other) {
+    return kind == other.kind
+        && Objects.equals(keySchema, other.keySchema)
+        && valueSchema.equals(other.valueSchema)
+        && maxLength == other.maxLength;
+  }
+
+  /** Returns what remains of a dropped state: only what its records in blocks depend on. */
+  StateSchema toDropped() {
+    Schema bytes = Schema.of(Schema.Kind.BYTES);
+    return new StateSchema(
+        name, kind, keySchema == null ? null : bytes, bytes, maxLength, List.of(), List.of(), true);
+  }
+
+  /** Returns whether this state gives the bytes of {@code earlier} their meaning, or drops them. */
+  boolean continues(StateSchema earlier) {
+    return name.equals(earlier.name)
+        && kind == earlier.kind
+        && maxLength >= earlier.maxLength
+        && (isDropped
+            || (!earlier.isDropped
+                && continuesValues(
+                    valueSchema, valueConversions, earlier.valueSchema, earlier.valueConversions)
+                && (keySchema == null
+                    || earlier.keySchema == null
+                    || continuesValues(
+                        keySchema, keyConversions, earlier.keySchema, earlier.keyConversions))));
+  }
+
+  private static boolean continuesValues(
+      Schema schema,
+      List<Conversion> conversions,
+      Schema earlierSchema,
+      List<Conversion> earlierConversions) {
+    int version = earlierConversions.size();
+    return conversions.size() >= version
+        && conversions.subList(0, version).equals(earlierConversions)
+        && BinaryForms.hasSameStructure(
+            earlierSchema,
+            conversions.size() == version ? schema : conversions.get(version).from());
   }
 }

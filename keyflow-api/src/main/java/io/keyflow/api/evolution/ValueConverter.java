@@ -23,12 +23,13 @@ public interface ValueConverter {
    * @throws IncompatibleSchemaException if there is none
    */
   static ValueConverter create(String path, Schema stored, Schema current) {
-    if (stored.equals(current)) {
-      ConverterCompiler.checkConverterNames(path, stored, current);
+    Schema renamed = RenamedFields.applyRenames(stored, current);
+    if (renamed.equals(current)) {
+      ConverterCompiler.checkConverterNames(path, renamed, current);
       return (input, output) -> output.writeBytes(input.readBytes(input.getRemaining()));
     }
-    RenamedFields.checkNotRenamed(path, stored, current);
-    return ConverterCompiler.compile(path, stored, current);
+    RenamedFields.checkNotRenamed(path, renamed, current);
+    return ConverterCompiler.compile(path, renamed, current);
   }
 
   /**
@@ -36,8 +37,9 @@ public interface ValueConverter {
    * Beside removed fields, it accepts added optional ones of other types.
    */
   static ValueConverter createForEvent(String path, Schema stored, Schema current) {
-    return RenamedFields.addsOnlyUnrelatedOptionalFields(stored, current)
-        ? ConverterCompiler.compile(path, stored, current)
+    Schema renamed = RenamedFields.applyRenames(stored, current);
+    return RenamedFields.addsOnlyUnrelatedOptionalFields(renamed, current)
+        ? ConverterCompiler.compile(path, renamed, current)
         : create(path, stored, current);
   }
 }

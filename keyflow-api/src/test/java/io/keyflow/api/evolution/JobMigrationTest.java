@@ -178,7 +178,7 @@ class JobMigrationTest {
   void rejectsTypeChangesThatLoseData() {
     assertTypeRejected(Counter.class, NarrowedCounter.class, "stage/s.count: type long became int");
     assertTypeRejected(OptionalCounter.class, Counter.class, "type optional<long> became long");
-    assertTypeRejected(Counter.class, RenamedCounter.class, "@JsonName(\"count\")");
+    assertTypeRejected(Counter.class, RenamedCounter.class, "@RenamedFrom(\"count\")");
     assertTypeRejected(Counter.class, CounterWithStatus.class, "Make it @Nullable");
     assertTypeRejected(NewStatus.class, OldStatus.class, "enum constant LOST was removed");
   }
@@ -207,8 +207,9 @@ class JobMigrationTest {
             Codecs.of(Defaults.class),
             new Defaults(true, -300, 1.0, "é", JsonNumber.parse("0.1"), List.of("a")));
 
-    assertThat(new String(schema, UTF_8))
-        .isEqualTo("\1\1\12stage\1\2s\12VALUE\0\14RECORD\1\12count\1\10LONG\0\0\0");
+    String state = "\1\12stage\1\2s\12VALUE\0\14RECORD\1\12count\1\10LONG\0\0\0";
+    assertThat(new String(schema, UTF_8)).isEqualTo("\2" + state + "\0\0\0\0\0");
+    assertThat(JobSchema.fromBytes(("\1" + state).getBytes(UTF_8)).toBytes()).isEqualTo(schema);
     assertThat(HexFormat.of().formatHex(value)).isEqualTo("01d704000000000000f03f0500c3a942010261");
   }
 

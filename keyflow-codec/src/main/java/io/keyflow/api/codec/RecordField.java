@@ -2,7 +2,9 @@ package io.keyflow.api.codec;
 
 import io.keyflow.codec.JsonNames;
 import java.lang.reflect.RecordComponent;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** One component of a record, and the codec of its values. */
@@ -10,6 +12,34 @@ record RecordField(RecordComponent component, Codec<Object> codec) {
   /** Returns the name in JSON and in the schema. */
   String getName() {
     return JsonNames.getName(component);
+  }
+
+  /** Returns the schema of the codec, with the field's former names. */
+  Schema getSchema() {
+    Schema schema = codec.getSchema();
+    RenamedFrom renamed = component.getAnnotation(RenamedFrom.class);
+    return renamed == null
+        ? schema
+        : new Schema(
+            schema.kind(),
+            schema.names(),
+            schema.children(),
+            schema.converterName(),
+            List.of(renamed.value()));
+  }
+
+  /** Throws unless each present or former name in {@code record} identifies one field. */
+  static void checkFormerNames(String typeName, Schema record) {
+    Set<String> names = new HashSet<>(record.names());
+    for (Schema field : record.children()) {
+      for (String formerName : field.formerNames()) {
+        if (!names.add(formerName)) {
+          throw new IllegalArgumentException(
+              "@RenamedFrom(\"%s\") in %s repeats a name of that record's fields. To reuse a name, deploy the rename first, and then remove the annotation."
+                  .formatted(formerName, typeName));
+        }
+      }
+    }
   }
 
   /** Returns whether generated code reads and writes the value without boxing or its codec. */

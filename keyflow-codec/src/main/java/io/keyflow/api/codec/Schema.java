@@ -15,8 +15,15 @@ import org.jspecify.annotations.Nullable;
  *     type of another container
  * @param converterName the simple name of the {@link FieldConverter} that interprets the binary
  *     form, or empty. It does not count for equality
+ * @param formerNames the names in {@link RenamedFrom} of the field that has this type. They do not
+ *     count for equality
  */
-public record Schema(Kind kind, List<String> names, List<Schema> children, String converterName) {
+public record Schema(
+    Kind kind,
+    List<String> names,
+    List<Schema> children,
+    String converterName,
+    List<String> formerNames) {
   /** Type constructors. Checkpoints store these names. */
   public enum Kind {
     BOOLEAN,
@@ -42,6 +49,12 @@ public record Schema(Kind kind, List<String> names, List<Schema> children, Strin
   public Schema {
     names = List.copyOf(names);
     children = List.copyOf(children);
+    formerNames = List.copyOf(formerNames);
+  }
+
+  /** Creates the schema of a type that is not that of a renamed field. */
+  public Schema(Kind kind, List<String> names, List<Schema> children, String converterName) {
+    this(kind, names, children, converterName, List.of());
   }
 
   /** Creates the schema of a type without a converter. */

@@ -33,6 +33,7 @@ public final class FunctionCaller<O> {
 
   public FunctionCaller(
       StageNode<O> stage,
+      StateSlots slots,
       InputMatcher inputs,
       KeyedStore store,
       OperatorOutput<O> output,
@@ -43,7 +44,7 @@ public final class FunctionCaller<O> {
     this.output = output;
     this.guard = guard;
     transaction = store.replaceTransaction(guard::checkActive);
-    context = new FunctionContext<>(stage, inputs, transaction, output, guard, event, metadata);
+    context = new FunctionContext<>(slots, inputs, transaction, output, guard, event, metadata);
   }
 
   /** Returns whether {@code failure} may have left a caller's buffers inconsistent or large. */

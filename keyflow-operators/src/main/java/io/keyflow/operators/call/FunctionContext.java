@@ -5,7 +5,6 @@ import static java.util.Objects.requireNonNull;
 import io.keyflow.api.codec.ByteWriter;
 import io.keyflow.api.function.KeyedContext;
 import io.keyflow.api.graph.StageContext;
-import io.keyflow.api.graph.StageNode;
 import io.keyflow.api.state.ListState;
 import io.keyflow.api.state.ListStateDescriptor;
 import io.keyflow.api.state.MapState;
@@ -45,14 +44,14 @@ public final class FunctionContext<O> implements StageContext<O> {
   private boolean hasOutput;
 
   FunctionContext(
-      StageNode<O> stage,
+      StateSlots slots,
       InputMatcher inputs,
       KeyTransaction transaction,
       OperatorOutput<O> output,
       CallGuard guard,
       CurrentEvent event,
       RecordMetadata metadata) {
-    this.slots = new StateSlots(stage);
+    this.slots = slots;
     this.inputNames = inputs.getInputNames();
     this.inputSchemas = inputs.encodeSchemas();
     this.transaction = transaction;

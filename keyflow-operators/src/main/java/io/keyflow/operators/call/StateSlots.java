@@ -1,5 +1,7 @@
 package io.keyflow.operators.call;
 
+import io.keyflow.api.evolution.StageSchema;
+import io.keyflow.api.evolution.StateSchema;
 import io.keyflow.api.graph.StageNode;
 import io.keyflow.api.state.StateDescriptor;
 import java.util.List;
@@ -9,25 +11,42 @@ import java.util.stream.Stream;
 public final class StateSlots {
   private final String stageName;
   private final StateDescriptor[] descriptors;
+  private final int[] slots;
 
-  public StateSlots(StageNode<?> stage) {
+  /**
+   * Matches the states by name.
+   *
+   * @throws IllegalArgumentException if {@code schema} is not that of {@code stage}
+   */
+  public StateSlots(StageNode<?> stage, StageSchema schema) {
     stageName = stage.name();
     descriptors = stage.states().toArray(StateDescriptor[]::new);
+    slots = Stream.of(descriptors).mapToInt(descriptor -> findSlot(descriptor, schema)).toArray();
   }
 
   @SuppressWarnings("ReferenceEquality") // Descriptors are constants, and equals is slower.
   public int getSlot(StateDescriptor descriptor) {
-    for (int slot = 0; slot < descriptors.length; slot++) {
-      if (descriptors[slot] == descriptor) {
-        return slot;
+    for (int index = 0; index < descriptors.length; index++) {
+      if (descriptors[index] == descriptor) {
+        return slots[index];
       }
     }
-    return findEqualDescriptor(descriptor);
+    return slots[findEqualDescriptor(descriptor)];
+  }
+
+  private static int findSlot(StateDescriptor descriptor, StageSchema schema) {
+    int slot = schema.findSlot(descriptor.name());
+    if (slot < 0 || !schema.states().get(slot).hasPresentForm(StateSchema.of(descriptor))) {
+      throw new IllegalArgumentException(
+          "The schema of stage '%s' lacks state '%s' with the type that the job declares"
+              .formatted(schema.name(), descriptor.name()));
+    }
+    return slot;
   }
 
   private int findEqualDescriptor(StateDescriptor descriptor) {
-    int slot = List.of(descriptors).indexOf(descriptor);
-    if (slot < 0) {
+    int index = List.of(descriptors).indexOf(descriptor);
+    if (index < 0) {
       throw new IllegalArgumentException(
           "Stage '%s' does not declare state '%s'. Declare this descriptor, or use one of %s."
               .formatted(
@@ -35,6 +54,6 @@ public final class StateSlots {
                   descriptor.name(),
                   Stream.of(descriptors).map(StateDescriptor::name).toList()));
     }
-    return slot;
+    return index;
   }
 }

@@ -37,10 +37,10 @@ public final class StageViewReader implements ViewReader, StateReader {
   private final ByteWriter keyScratch = new ByteWriter();
   private ByteWriter json = new ByteWriter();
 
-  public StageViewReader(StageNode<?> stage, KeyReader reader) {
+  public StageViewReader(StageNode<?> stage, StateSlots slots, KeyReader reader) {
     this.stageName = stage.name();
     this.views = stage.views();
-    this.slots = new StateSlots(stage);
+    this.slots = slots;
     this.reader = reader;
   }
 

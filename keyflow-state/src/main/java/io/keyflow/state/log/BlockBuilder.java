@@ -178,6 +178,9 @@ final class BlockBuilder {
   private void writeRecord(long entry, SegmentBuffer output, boolean isBase) {
     RecordWriter.beginUpdate(output, group.getSchema(), entry);
     for (Cell cell : group.getSchema().getShape(Entry.getKind(entry)).getCells()) {
+      if (!cell.existsIn(entry)) {
+        break;
+      }
       int length = cell.getLength(entry);
       boolean isIncluded = isBase ? length > 0 : cell.isDirty(entry);
       if (isIncluded && !cell.isList()) {

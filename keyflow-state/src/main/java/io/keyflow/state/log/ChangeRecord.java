@@ -108,6 +108,9 @@ final class ChangeRecord {
       }
       return Memory.NULL;
     }
+    if (tag == Entry.ROOT) {
+      entry = group.widenEntry(entry);
+    }
     checkKeptElements(entry);
     if (entry == Memory.NULL && tag == Entry.MAP_ENTRY) {
       ensureRootEntry(group, change.getKey().getRootKey());

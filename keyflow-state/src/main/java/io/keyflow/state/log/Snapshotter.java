@@ -31,10 +31,10 @@ import org.jspecify.annotations.Nullable;
 public final class Snapshotter {
   private record RunningSnapshot(SnapshotBuild build, Consumer<BarrierSnapshot> receiver) {}
 
-  private final Prefetcher prefetcher;
-  private final ChangedEntries changedEntries;
   private final ChangeHistory history = new ChangeHistory();
   private final SnapshotIds snapshots = new SnapshotIds();
+  private Prefetcher prefetcher;
+  private ChangedEntries changedEntries;
   private @Nullable CheckpointChain[] chainsByKeyGroup = new CheckpointChain[0];
   private @Nullable RunningSnapshot running;
   private long historyLimitBytes;
@@ -48,6 +48,12 @@ public final class Snapshotter {
     prefetcher = new Prefetcher(schema);
     changedEntries = new ChangedEntries(prefetcher);
     this.historyLimitBytes = historyLimitBytes;
+  }
+
+  /** Prefetches the lists of {@code extendedSchema} from the next snapshot on. */
+  public void setSchema(TableSchema extendedSchema) {
+    prefetcher = new Prefetcher(extendedSchema);
+    changedEntries = new ChangedEntries(prefetcher);
   }
 
   /** Limits the deltas that are kept for the next stored snapshot, from the next barrier on. */

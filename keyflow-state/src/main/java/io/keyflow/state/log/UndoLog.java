@@ -23,9 +23,9 @@ public final class UndoLog {
 
   private record Generation(long startCheckpointId, List<SharedBytes> segments, long sizeBytes) {}
 
-  private final TableSchema schema;
   private final ArrayDeque<Generation> closedGenerations = new ArrayDeque<>();
   private final SegmentBuffer buffer = new SegmentBuffer();
+  private TableSchema schema;
   private long startCheckpointId;
   private boolean isRecording;
   private long closedBytes;
@@ -35,6 +35,11 @@ public final class UndoLog {
   public UndoLog(TableSchema schema, long limitBytes) {
     this.schema = schema;
     this.limitBytes = limitBytes;
+  }
+
+  /** Replaces the schema with one that extends it, with which all records stay valid. */
+  public void setSchema(TableSchema extendedSchema) {
+    schema = extendedSchema;
   }
 
   public void setLimitBytes(long limitBytes) {

@@ -29,7 +29,7 @@ final class EntryCopier {
 
   /** Appends the elements of a cell, or nothing if {@code entry} is the null address. */
   void copyCell(Cell cell, long entry, ByteWriter output) {
-    if (entry != Memory.NULL) {
+    if (entry != Memory.NULL && cell.existsIn(entry)) {
       copyCellRange(cell, entry, 0, cell.getLength(entry), output);
     }
   }

@@ -9,7 +9,7 @@ import io.keyflow.state.table.KeyGroup;
  * <p>Thread ownership: the writer sets the time; any thread reads it.
  */
 final class ExpiryClock {
-  private final long ttlMillis;
+  private volatile long ttlMillis;
   private volatile long sourceTimeMillis = Long.MIN_VALUE;
 
   /** Keys up to this timestamp had expired in a checkpoint, possibly under a shorter TTL. */
@@ -17,6 +17,14 @@ final class ExpiryClock {
 
   ExpiryClock(StateLayout layout) {
     ttlMillis = layout.ttlMillis();
+  }
+
+  void setTtl(StateLayout layout) {
+    ttlMillis = layout.ttlMillis();
+  }
+
+  boolean hasTtl() {
+    return ttlMillis != StateLayout.NO_TTL;
   }
 
   long getSourceTime() {

@@ -20,11 +20,14 @@ final class KeyGroupContents {
       Consumer<StoredTimer> timerConsumer,
       Consumer<StoredHeldEntry> heldConsumer) {
     var key = new EntryKey(group.getSchema());
+    var converter = new ElementConverter(group.getSchema().getLayout());
     group.forEachEntry(
         entry -> {
           key.loadFromEntry(entry);
           if (key.getKind() == Entry.ROOT && keyConsumer != null) {
-            keyConsumer.accept(copyKey(group.getSchema(), entry, key));
+            if (!group.getSchema().hasOnlyDroppedStates(entry)) {
+              keyConsumer.accept(copyKey(group.getSchema(), converter, entry, key));
+            }
           } else if (key.getKind() == Entry.TIMER) {
             timerConsumer.accept(
                 new StoredTimer(
@@ -43,13 +46,18 @@ final class KeyGroupContents {
         });
   }
 
-  private static StoredKey copyKey(TableSchema schema, long entry, EntryKey key) {
+  private static StoredKey copyKey(
+      TableSchema schema, ElementConverter converter, long entry, EntryKey key) {
     var copier = new EntryCopier(schema, length -> length);
     var elementsBySlot = new ArrayList<ByteReader>();
     for (int slot = 0; slot < schema.getLayout().slots().size(); slot++) {
       var elements = new ByteWriter();
-      copier.copySlot(slot, entry, key, elements);
-      elementsBySlot.add(new ByteReader().wrap(elements.getArray(), 0, elements.getPosition()));
+      if (!schema.getLayout().slots().get(slot).isDropped()) {
+        copier.copySlot(slot, entry, key, elements);
+      }
+      elementsBySlot.add(
+          converter.copyState(
+              slot, new ByteReader().wrap(elements.getArray(), 0, elements.getPosition())));
     }
     return new StoredKey(
         key.decodeText(), Entry.getVersion(entry), Entry.getTimestamp(entry), elementsBySlot);

@@ -51,6 +51,7 @@ public final class KeyReader implements KeyState {
   private final ReadSection section;
   private final KeyWatches watches;
   private final EntryCopier copier;
+  private final ElementConverter converter;
   private final PageCopier pageCopier;
   private final EntryKey mapEntryKey;
   private final SlotCopy[] copies;
@@ -64,6 +65,7 @@ public final class KeyReader implements KeyState {
 
   private long readId;
   private int runIndex;
+  private int pageSlot;
   private long version;
   private boolean hasConflict;
 
@@ -73,6 +75,7 @@ public final class KeyReader implements KeyState {
     this.groups = groups;
     section = new ReadSection(schema, groups, clock);
     copier = new EntryCopier(schema, length -> reserveBytes(length, 0));
+    converter = new ElementConverter(schema.getLayout());
     pageCopier = new PageCopier(schema, section, copier);
     mapEntryKey = new EntryKey(schema);
     copies = new SlotCopy[schema.getLayout().slots().size()];
@@ -122,6 +125,7 @@ public final class KeyReader implements KeyState {
       int keyGroup, byte[] key, int offset, int length, int slot, long cursor, int pageSize) {
     section.selectKey(keyGroup, key, offset, length);
     runIndex = 0;
+    pageSlot = slot;
     try {
       return startRun(
           () -> {
@@ -139,7 +143,12 @@ public final class KeyReader implements KeyState {
 
   /** Returns the page that the last {@link #readPage} found. */
   public StoredPage getPage() {
-    return pageCopier.getPage();
+    StoredPage page = pageCopier.getPage();
+    return new StoredPage(
+        page.size(),
+        page.isFirst(),
+        page.nextCursor(),
+        converter.convertState(pageSlot, page.elements()));
   }
 
   /**
@@ -188,6 +197,10 @@ public final class KeyReader implements KeyState {
 
   @Override
   public ByteReader readElements(int slot) {
+    return converter.convertValues(slot, readStoredElements(slot));
+  }
+
+  private ByteReader readStoredElements(int slot) {
     SlotCopy copy = copies[slot];
     copy.requestReadId = readId;
     if (!isCopiedInAdvance(slot)) {
@@ -211,7 +224,8 @@ public final class KeyReader implements KeyState {
 
   @Override
   @SuppressWarnings("ReferenceEquality") // NOT_COPIED is a marker.
-  public ByteReader readMapValue(int slot, byte[] mapKey) {
+  public ByteReader readMapValue(int slot, byte[] currentKey) {
+    byte[] mapKey = converter.toStoredKey(slot, currentKey);
     copies[slot].lookupReadId = readId;
     byte[] copiedValue =
         runIndex == 0
@@ -230,7 +244,8 @@ public final class KeyReader implements KeyState {
           });
     }
     budget.addDecodedBytes(mapValueCopy.getPosition(), 1);
-    return result.wrap(mapValueCopy.getArray(), 0, mapValueCopy.getPosition());
+    return converter.convertValues(
+        slot, result.wrap(mapValueCopy.getArray(), 0, mapValueCopy.getPosition()));
   }
 
   @Override
@@ -240,8 +255,7 @@ public final class KeyReader implements KeyState {
 
   @Override
   public ByteReader readMapEntries(int slot) {
-    ByteReader entries = readElements(slot);
-    return new ByteReader(entries.readBytes(entries.getRemaining()));
+    return converter.copyState(slot, readStoredElements(slot));
   }
 
   private Result startRun(Runnable copy) {
@@ -346,26 +360,25 @@ public final class KeyReader implements KeyState {
   }
 
   private void copyCount(int slot) {
-    long entry = section.getEntry();
-    copies[slot].count =
-        schema.getLayout().isMapSlot(slot)
-            ? schema.getMapField(slot).getSize(entry)
-            : schema.getCell(slot).getCount(entry);
+    copies[slot].count = schema.countElements(slot, section.getEntry());
   }
 
   private void findCopiedMapValue(int slot, byte[] mapKey) {
     Map<ByteBuffer, byte[]> values = copies[slot].valueByMapKey;
     if (values == null) {
       values = new HashMap<>();
-      for (ByteReader entries = readElements(slot); entries.hasRemaining(); ) {
-        values.put(ByteBuffer.wrap(Elements.readElement(entries)), Elements.readElement(entries));
+      for (ByteReader entries = readStoredElements(slot); entries.hasRemaining(); ) {
+        ByteBuffer key = ByteBuffer.wrap(Elements.readElement(entries));
+        int start = entries.getPosition();
+        entries.skipBytes(entries.readVarInt());
+        values.put(key, Arrays.copyOfRange(entries.getArray(), start, entries.getPosition()));
       }
       copies[slot].valueByMapKey = values;
     }
     byte[] value = values.get(ByteBuffer.wrap(mapKey));
     mapValueCopy.reset();
     if (value != null) {
-      Elements.writeElement(mapValueCopy, value, 0, value.length);
+      mapValueCopy.writeBytes(value);
     }
   }
 

@@ -34,7 +34,9 @@ public final class KeyTransaction implements KeyState {
   private final StateLimits limits;
   private final KeyWatches watches;
   private final Runnable accessCheck;
+  private final EntryShape shape;
   private final EntryCopier copier;
+  private final ElementConverter converter;
   private final EntryChange change;
   private final EntryKey key;
   private final EntryKey headerKey;
@@ -70,11 +72,13 @@ public final class KeyTransaction implements KeyState {
     copier = new EntryCopier(schema, length -> length);
     change = new EntryChange(schema);
     key = change.getKey();
-    EntryShape shape = schema.getShape(Entry.ROOT);
+    converter = new ElementConverter(schema.getLayout());
+    shape = schema.getShape(Entry.ROOT);
     cellsBySlot = new PendingCell[schema.getLayout().slots().size()];
     for (CellChange cell : change.getCells()) {
-      cellsBySlot[cell.getCell().getSlot()] =
-          new PendingCell(cell, limits.maxCallBytes(), accessCheck);
+      int slot = cell.getCell().getSlot();
+      cellsBySlot[slot] =
+          new PendingCell(cell, getVersion(slot), limits.maxCallBytes(), accessCheck);
     }
     maps =
         Arrays.stream(shape.getMapFields())
@@ -100,7 +104,7 @@ public final class KeyTransaction implements KeyState {
   @Override
   public ByteReader readElements(int slot) {
     try {
-      return getCell(slot).readResult(entry, scratch, result);
+      return converter.convertValues(slot, getCell(slot).readResult(entry, scratch, result));
     } catch (CapacityExceededException _) {
       throw limits.createReadFailure();
     }
@@ -113,13 +117,15 @@ public final class KeyTransaction implements KeyState {
 
   @Override
   public ByteReader readMapValue(int slot, byte[] mapKey) {
-    byte[] element = getMap(slot).findWrittenElement(mapKey);
+    byte[] storedKey = converter.toStoredKey(slot, mapKey);
+    byte[] element = getMap(slot).findWrittenElement(storedKey);
     if (element != null) {
-      return result.wrap(element, 0, element.length);
+      return converter.convertValues(slot, result.wrap(element, 0, element.length));
     }
     scratch.reset();
-    copier.copyCell(schema.getMapValueCell(), getMap(slot).findStoredEntry(group, mapKey), scratch);
-    return result.wrap(scratch.getArray(), 0, scratch.getPosition());
+    copier.copyCell(
+        schema.getMapValueCell(), getMap(slot).findStoredEntry(group, storedKey), scratch);
+    return converter.convertValues(slot, result.wrap(scratch.getArray(), 0, scratch.getPosition()));
   }
 
   @Override
@@ -135,7 +141,10 @@ public final class KeyTransaction implements KeyState {
     } catch (CapacityExceededException _) {
       throw limits.createReadFailure();
     }
-    return new ByteReader().wrap(output.getArray(), 0, output.getPosition());
+    ByteReader entries = new ByteReader().wrap(output.getArray(), 0, output.getPosition());
+    return schema.getLayout().slots().get(slot).hasConversions()
+        ? converter.copyState(slot, entries)
+        : entries;
   }
 
   /** Returns the last map key that this transaction looked up in {@code slot}, if any. */
@@ -174,15 +183,15 @@ public final class KeyTransaction implements KeyState {
   public <V> void putMapEntry(int slot, byte[] mapKey, Codec<V> codec, V value) {
     scratch.reset();
     try {
-      Elements.encodeElement(scratch, codec, value);
+      Elements.encodeElement(scratch, codec, value, getVersion(slot));
     } catch (CapacityExceededException _) {
       throw limits.createWriteFailure();
     }
-    writeMapEntry(slot, mapKey, scratch.toByteArray());
+    writeMapEntry(slot, converter.toStoredKey(slot, mapKey), scratch.toByteArray());
   }
 
   public void removeMapEntry(int slot, byte[] mapKey) {
-    writeMapEntry(slot, mapKey, PendingMap.REMOVED);
+    writeMapEntry(slot, converter.toStoredKey(slot, mapKey), PendingMap.REMOVED);
   }
 
   public void clearMap(int slot) {
@@ -234,6 +243,9 @@ public final class KeyTransaction implements KeyState {
     key.wrapHashedBytes(Entry.ROOT, array, offset, length, hash);
     key.setProbeHint(probeHint);
     entry = keyGroup.findEntry(key);
+    if (shape.isNarrow(entry)) {
+      widenEntry();
+    }
     isKeyHeld = keyGroup.findHeldHeader(key, headerKey) != Memory.NULL;
     if (!isKeyHeld) {
       removeKeyIfExpired(clock);
@@ -244,6 +256,18 @@ public final class KeyTransaction implements KeyState {
   void setHeldSourceTime(long sourceTimeMillis) {
     heldClock.setSourceTime(sourceTimeMillis);
     removeKeyIfExpired(heldClock);
+  }
+
+  private void widenEntry() {
+    group.getLock().beginWrite();
+    group.widenEntry(entry);
+    group.getLock().endWrite();
+    Compaction.compactAfterWrite(group);
+    entry = group.findEntry(key);
+  }
+
+  private int getVersion(int slot) {
+    return schema.getLayout().slots().get(slot).getVersion();
   }
 
   private void removeKeyIfExpired(ExpiryClock keyClock) {

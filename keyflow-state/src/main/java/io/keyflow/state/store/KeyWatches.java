@@ -93,7 +93,7 @@ final class KeyWatches {
   void runMaintenance(long nowMillis) {
     long sourceTime = clock.getSourceTime();
     boolean checksExpiry =
-        schema.getLayout().hasTtl()
+        clock.hasTtl()
             && (sourceTime > nextCheckSourceTime
                 || Math.abs(nowMillis - lastCheckMillis) > EXPIRY_CHECK_INTERVAL_MILLIS);
     if (watchCount.get() > 0 && (checksExpiry || !adoptedKeyGroups.isEmpty())) {

@@ -44,17 +44,19 @@ public final class KeyedStore implements AutoCloseable {
 
   private static final long SNAPSHOT_STEP_BYTES = 2 << 20;
 
+  private final StoreFactory factory;
   private final TableSchema schema;
+  private final StoreContents contents;
   private final long minUndoLimitBytes;
-  private final KeyGroupDirectory directory = new KeyGroupDirectory(StoreFactory.KEY_GROUP_LIMIT);
-  private final PageMaintenance pageMaintenance = new PageMaintenance(directory);
-  private final TimerIndex timerIndex = new TimerIndex();
+  private final KeyGroupDirectory directory;
+  private final PageMaintenance pageMaintenance;
+  private final TimerIndex timerIndex;
 
   /** The key groups that have left in a handoff, as of its barrier (H4). */
-  private final KeyGroupDirectory retired = new KeyGroupDirectory(StoreFactory.KEY_GROUP_LIMIT);
+  private final KeyGroupDirectory retired;
 
   /** The dropped key groups that may have undo records since the last barrier. */
-  private final BitSet droppedWithUndoRecords = new BitSet();
+  private final BitSet droppedWithUndoRecords;
 
   private final UndoLog undoLog;
   private final Snapshotter snapshotter;
@@ -65,6 +67,7 @@ public final class KeyedStore implements AutoCloseable {
   private final HeldEntries heldEntries;
   private final FiringPrefetcher firingPrefetcher;
   private final Maintenance maintenance;
+  private final DroppedStatePurge purge;
   private final Prefetcher prefetcher;
   private final EntryKey timerKey;
   private final EntryKey timerOwnerKey;
@@ -74,15 +77,53 @@ public final class KeyedStore implements AutoCloseable {
   /** The checkpoint of the last barrier or rollback. */
   private long lastCheckpointId;
 
-  KeyedStore(TableSchema schema, long minUndoLimitBytes, StateLimits limits) {
+  private boolean isTakenOver;
+
+  KeyedStore(StoreFactory factory, long minUndoLimitBytes, StateLimits limits) {
+    this(
+        factory,
+        minUndoLimitBytes,
+        limits,
+        new StoreContents(factory.getSchema(), minUndoLimitBytes));
+  }
+
+  /** See {@link StoreFactory#takeOver(KeyedStore)}. */
+  KeyedStore(StoreFactory factory, KeyedStore previous) {
+    this(
+        factory,
+        previous.minUndoLimitBytes,
+        previous.limits,
+        previous.releaseContents(factory.getSchema()));
+    lastCheckpointId = previous.lastCheckpointId;
+    maintenance.adoptMeasurements(previous.maintenance);
+    for (KeyGroup group : listAllGroups()) {
+      group.setSchema(schema);
+      purge.scheduleKeyGroup(group);
+      watches.recordAdoption(group.getId());
+    }
+    clock.setTtl(schema.getLayout());
+    undoLog.setSchema(schema);
+    snapshotter.setSchema(schema);
+  }
+
+  private KeyedStore(
+      StoreFactory factory, long minUndoLimitBytes, StateLimits limits, StoreContents contents) {
+    this.factory = factory;
     this.limits = limits;
-    this.schema = schema;
     this.minUndoLimitBytes = minUndoLimitBytes;
-    undoLog = new UndoLog(schema, minUndoLimitBytes);
-    snapshotter = new Snapshotter(schema, minUndoLimitBytes);
-    clock = new ExpiryClock(schema.getLayout());
+    this.contents = contents;
+    schema = factory.getSchema();
+    directory = contents.directory;
+    retired = contents.retired;
+    pageMaintenance = contents.pageMaintenance;
+    timerIndex = contents.timerIndex;
+    droppedWithUndoRecords = contents.droppedWithUndoRecords;
+    undoLog = contents.undoLog;
+    snapshotter = contents.snapshotter;
+    clock = contents.clock;
+    watches = contents.watches;
     tracker = new ChangeTracker(schema, undoLog, snapshotter);
-    watches = new KeyWatches(schema, directory::findGroup, clock);
+    purge = new DroppedStatePurge(schema, directory, tracker);
     heldEntries = new HeldEntries(schema, directory, tracker, watches);
     timerWriter = new TimerWriter(schema, tracker, timerIndex, heldEntries);
     firingPrefetcher = new FiringPrefetcher(schema, directory, timerIndex, tracker);
@@ -247,6 +288,7 @@ public final class KeyedStore implements AutoCloseable {
     snapshotter.setHistoryLimitBytes(
         Math.max(minUndoLimitBytes, maintenance.getStateBytes() / STATE_BYTES_PER_HISTORY_BYTE));
     watches.runMaintenance(nowMillis);
+    purge.runStep(nowMillis);
     pageMaintenance.runStep(nowMillis, maintenance.getStateBytes());
     return continueSnapshot(SNAPSHOT_STEP_BYTES) || maintenance.runStep(nowMillis);
   }
@@ -329,6 +371,7 @@ public final class KeyedStore implements AutoCloseable {
     clock.setSourceTime(Long.MIN_VALUE);
     clock.setMaxExpiredTimestamp(Long.MIN_VALUE);
     directory.listGroups().forEach(group -> group.setMaxExpiredTimestamp(Long.MAX_VALUE));
+    directory.listGroups().forEach(purge::scheduleKeyGroup);
     maintenance.resetAfterRollback();
     watches.recordRollback();
     pageMaintenance.delayAfterRollback();
@@ -340,7 +383,7 @@ public final class KeyedStore implements AutoCloseable {
    * before the next snapshot. It replaces a key group with the same ID.
    */
   public void adoptKeyGroup(DetachedKeyGroup detached) {
-    RestoredKeyGroup restored = RestoredKeyGroup.resolveKeyGroup(detached, schema);
+    RestoredKeyGroup restored = RestoredKeyGroup.resolveKeyGroup(detached, factory);
     KeyGroup group = restored.takeGroup();
     dropKeyGroup(group.getId());
     KeyGroup retiredGroup = retired.findGroup(group.getId());
@@ -359,6 +402,7 @@ public final class KeyedStore implements AutoCloseable {
         lastCheckpointId);
     timerIndex.updateKeyGroup(group);
     directory.addGroup(group);
+    purge.scheduleKeyGroup(group);
     watches.recordAdoption(group.getId());
   }
 
@@ -376,7 +420,7 @@ public final class KeyedStore implements AutoCloseable {
           "The copy of key group %d holds checkpoint %d, expected %d"
               .formatted(copy.getKeyGroup(), checkpointId, lastCheckpointId));
     }
-    RestoredKeyGroup restored = RestoredKeyGroup.resolveKeyGroup(copy, schema);
+    RestoredKeyGroup restored = RestoredKeyGroup.resolveKeyGroup(copy, factory);
     restored.requireNewBase();
     adoptKeyGroup(restored);
   }
@@ -460,12 +504,25 @@ public final class KeyedStore implements AutoCloseable {
 
   @Override
   public void close() {
+    if (isTakenOver) {
+      return;
+    }
     timerWriter.applyWrites();
     finishSnapshot();
     listAllGroups().forEach(this::freeGroup);
     snapshotter.clearHistory();
     undoLog.clear();
     pageMaintenance.reportStateBytes(0);
+  }
+
+  private StoreContents releaseContents(TableSchema nextSchema) {
+    if (isTakenOver || !nextSchema.extendsSchema(schema)) {
+      throw new IllegalArgumentException(
+          "The store is already taken over, or the next layout does not extend its own");
+    }
+    timerWriter.applyWrites();
+    isTakenOver = true;
+    return contents;
   }
 
   private @Nullable KeyGroup findReadableGroup(int keyGroup) {

@@ -16,10 +16,15 @@ import java.util.List;
  */
 final class LiveCopyLoader implements CopyLoader {
   private final StoreFactory factory;
-  private final DeltaRecorder recorder = new DeltaRecorder();
+  private final DeltaRecorder recorder;
 
-  LiveCopyLoader(StoreFactory factory) {
+  LiveCopyLoader(StoreFactory factory, DeltaRecorder recorder) {
     this.factory = factory;
+    this.recorder = recorder;
+  }
+
+  DeltaRecorder getRecorder() {
+    return recorder;
   }
 
   @Override
@@ -35,7 +40,7 @@ final class LiveCopyLoader implements CopyLoader {
     var groups = new KeyGroup[copies.size()];
     var deltas = new CopyDeltas[groups.length];
     for (int index = 0; index < groups.length; index++) {
-      var copy = (RestoredKeyGroup) copies.get(index);
+      RestoredKeyGroup copy = RestoredKeyGroup.resolveKeyGroup(copies.get(index), factory);
       groups[index] = copy.getGroup();
       deltas[index] = copy.getCopyDeltas();
     }

@@ -5,6 +5,9 @@ import io.keyflow.state.table.Entry;
 import io.keyflow.state.table.EntryKey;
 import io.keyflow.state.table.KeyGroup;
 import io.keyflow.state.table.TableSchema;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
 import java.util.function.Supplier;
 
 /**
@@ -85,6 +88,12 @@ final class Maintenance {
     return entryCount;
   }
 
+  /** Keeps the limits that depend on the measurements until the first round has ended. */
+  void adoptMeasurements(Maintenance previous) {
+    stateBytes = previous.stateBytes;
+    entryCount = previous.entryCount;
+  }
+
   void resetAfterRollback() {
     lastSweepSourceTime = 0;
     sweptMaxExpiredTimestamp = Long.MIN_VALUE;
@@ -137,27 +146,35 @@ final class Maintenance {
 
   private void removeExpiredKeys(KeyGroup group) {
     group.setOldestTimestamp(Long.MAX_VALUE);
+    // A transaction widens a narrow entry, which would add one during the iteration.
+    List<byte[]> narrowKeys = new ArrayList<>();
     group.forEachEntry(
         entry -> {
           if (Entry.getKind(entry) != Entry.ROOT) {
             return;
           }
           long timestamp = Entry.getTimestamp(entry);
-          if (clock.isExpired(group, timestamp)) {
-            // Starting a transaction on an expired key removes it, unless it is held.
-            expiredKey.loadFromEntry(entry);
-            transaction
-                .get()
-                .begin(
-                    group,
-                    expiredKey.getArray(),
-                    0,
-                    expiredKey.getLength(),
-                    expiredKey.getHash(),
-                    0);
-          } else {
+          if (!clock.isExpired(group, timestamp)) {
             group.setOldestTimestamp(Math.min(group.getOldestTimestamp(), timestamp));
+            return;
+          }
+          expiredKey.loadFromEntry(entry);
+          if (group.getSchema().getShape(Entry.ROOT).isNarrow(entry)) {
+            narrowKeys.add(Arrays.copyOf(expiredKey.getArray(), expiredKey.getLength()));
+          } else {
+            removeExpiredKey(group);
           }
         });
+    for (byte[] key : narrowKeys) {
+      expiredKey.wrapBytes(Entry.ROOT, key, 0, key.length);
+      removeExpiredKey(group);
+    }
+  }
+
+  /** Starting a transaction on an expired key removes it, unless it is held. */
+  private void removeExpiredKey(KeyGroup group) {
+    transaction
+        .get()
+        .begin(group, expiredKey.getArray(), 0, expiredKey.getLength(), expiredKey.getHash(), 0);
   }
 }

@@ -61,8 +61,12 @@ final class PageCopier {
     stateCheck = new SplittableRandom(schema.getHashSeed() ^ stateId).nextInt();
     if (schema.getLayout().isMapSlot(slot)) {
       copyMapPage(schema.getMapField(slot), cursor, pageSize);
-    } else {
+    } else if (schema.getCell(slot).existsIn(section.getEntry())) {
       copyListPage(schema.getCell(slot), cursor, pageSize);
+    } else {
+      size = 0;
+      isFirst = true;
+      nextCursor = 0;
     }
   }
 

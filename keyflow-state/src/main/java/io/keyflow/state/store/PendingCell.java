@@ -17,16 +17,18 @@ final class PendingCell {
   private static final int MAX_DEAD_BYTES = 1 << 20;
 
   private final Cell cell;
+  private final int version;
   private final CellChange change;
   private final ByteWriter added;
   private final Runnable accessCheck;
   private final ByteReader addedReader = new ByteReader();
 
-  PendingCell(CellChange change, int maxBufferBytes, Runnable accessCheck) {
+  PendingCell(CellChange change, int version, int maxBufferBytes, Runnable accessCheck) {
     this.accessCheck = accessCheck;
     this.added = new ByteWriter(256, maxBufferBytes);
     this.cell = change.getCell();
     this.change = change;
+    this.version = version;
   }
 
   void clearElements() {
@@ -36,7 +38,7 @@ final class PendingCell {
 
   <T> void addElement(long entry, Codec<T> codec, T value) {
     int start = beginElement();
-    Elements.encodeElement(added, codec, value);
+    Elements.encodeElement(added, codec, value, version);
     // If the call was abandoned inside the codec, another thread may have freed the entry.
     accessCheck.run();
     endElement(entry, start);
@@ -44,7 +46,7 @@ final class PendingCell {
 
   void addEncodedElement(long entry, byte[] array, int offset, int length) {
     int start = beginElement();
-    Elements.writeElement(added, array, offset, length);
+    Elements.writeElement(added, array, offset, length, version);
     endElement(entry, start);
   }
 

@@ -43,6 +43,7 @@ final class ReadSection {
   private static final int MAX_PAUSE_BYTES = 64 << 20;
   private static final int BYTES_PER_RENEWAL = 4 << 10;
 
+  private final TableSchema schema;
   private final KeyGroupLookup groups;
   private final ExpiryClock clock;
   private final EntryKey key;
@@ -67,6 +68,7 @@ final class ReadSection {
   private long mapPauseBytes;
 
   ReadSection(TableSchema schema, KeyGroupLookup groups, ExpiryClock clock) {
+    this.schema = schema;
     this.groups = groups;
     this.clock = clock;
     this.key = new EntryKey(schema);
@@ -122,7 +124,8 @@ final class ReadSection {
         pauseWriter();
       }
       if (tryCopy(copy)) {
-        return Outcome.VALID;
+        // A later job may have written what this reader cannot convert.
+        return schema.equals(group.getSchema()) ? Outcome.VALID : Outcome.NOT_OWNED;
       }
       // Replies are in order, so a wait for each read would delay those of all other keys.
       if (group.getLock().isWriterStalled()) {
@@ -222,6 +225,9 @@ final class ReadSection {
       entry = Memory.NULL;
     } else {
       version = Entry.getVersion(entry);
+      if (schema.hasOnlyDroppedStates(entry)) {
+        entry = Memory.NULL;
+      }
     }
   }
 

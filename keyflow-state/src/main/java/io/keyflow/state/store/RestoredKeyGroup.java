@@ -5,13 +5,12 @@ import io.keyflow.state.log.BlockLoader;
 import io.keyflow.state.log.ChainSummary;
 import io.keyflow.state.log.CopyDeltas;
 import io.keyflow.state.table.KeyGroup;
-import io.keyflow.state.table.TableSchema;
 import java.io.InputStream;
 
 /** The {@link DetachedKeyGroup} that a {@link StoreFactory} creates and its stores adopt. */
 final class RestoredKeyGroup implements DetachedKeyGroup {
-  private final StoreFactory factory;
   private final KeyGroup group;
+  private StoreFactory factory;
   private ChainSummary chain = ChainSummary.EMPTY;
   private CopyDeltas copyDeltas = new CopyDeltas();
   private boolean isConverted;
@@ -50,11 +49,14 @@ final class RestoredKeyGroup implements DetachedKeyGroup {
     }
   }
 
-  /** Returns the loaded form of a key group that a factory with {@code schema} created. */
-  static RestoredKeyGroup resolveKeyGroup(DetachedKeyGroup detached, TableSchema schema) {
+  /** Passes a key group of {@code factory}, or of one whose schema it extends, to that factory. */
+  static RestoredKeyGroup resolveKeyGroup(DetachedKeyGroup detached, StoreFactory factory) {
     DetachedKeyGroup loaded =
         detached instanceof MigratingKeyGroup migrating ? migrating.finishMigration() : detached;
-    if (loaded instanceof RestoredKeyGroup restored && restored.group.getSchema().equals(schema)) {
+    if (loaded instanceof RestoredKeyGroup restored
+        && factory.getSchema().extendsSchema(restored.group.getSchema())) {
+      restored.factory = factory;
+      restored.group.setSchema(factory.getSchema());
       return restored;
     }
     throw new IllegalArgumentException(

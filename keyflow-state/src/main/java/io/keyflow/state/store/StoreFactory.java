@@ -5,6 +5,7 @@ import io.keyflow.state.CopyLoader;
 import io.keyflow.state.DetachedKeyGroup;
 import io.keyflow.state.StateLayout;
 import io.keyflow.state.log.BlockLoader;
+import io.keyflow.state.log.DeltaRecorder;
 import io.keyflow.state.table.KeyGroup;
 import io.keyflow.state.table.TableSchema;
 import java.util.Objects;
@@ -32,7 +33,28 @@ public final class StoreFactory {
 
   /** Creates a store without key groups. */
   public KeyedStore createStore() {
-    return new KeyedStore(schema, MIN_UNDO_LIMIT_BYTES, StateLimits.DEFAULT);
+    return new KeyedStore(this, MIN_UNDO_LIMIT_BYTES, StateLimits.DEFAULT);
+  }
+
+  /** Creates the factory of a later job, with the same hash seed. */
+  public StoreFactory createSuccessor(StateLayout layout) {
+    return new StoreFactory(layout, schema.getHashSeed());
+  }
+
+  /**
+   * Creates a store with the key groups, undo log, deltas and watches of {@code previous}, without
+   * visiting any key (J3). Call it on the writer's thread. Afterwards, {@code previous} may only be
+   * closed, which has no effect, and its readers own no key group.
+   *
+   * @param previous its layout must be one that this factory's extends
+   */
+  public KeyedStore takeOver(KeyedStore previous) {
+    return new KeyedStore(this, previous);
+  }
+
+  /** Returns a loader that continues the copies and the kept deltas of {@code previous}. */
+  public CopyLoader takeOver(CopyLoader previous) {
+    return new LiveCopyLoader(this, ((LiveCopyLoader) previous).getRecorder());
   }
 
   public DetachedKeyGroup createDetachedKeyGroup(int keyGroup) {
@@ -40,7 +62,7 @@ public final class StoreFactory {
   }
 
   public CopyLoader createCopyLoader() {
-    return new LiveCopyLoader(this);
+    return new LiveCopyLoader(this, new DeltaRecorder());
   }
 
   /** Returns a creator of detached key groups that take blocks of {@code storedLayout}. */
@@ -58,13 +80,13 @@ public final class StoreFactory {
       Consumer<StoredKey> keyConsumer,
       Consumer<StoredTimer> timerConsumer,
       Consumer<StoredHeldEntry> heldConsumer) {
-    KeyGroup group = RestoredKeyGroup.resolveKeyGroup(keyGroup, schema).getGroup();
+    KeyGroup group = RestoredKeyGroup.resolveKeyGroup(keyGroup, this).getGroup();
     KeyGroupContents.visitContents(group, keyConsumer, timerConsumer, heldConsumer);
   }
 
   /** Like {@link #visitContents}, but copies no key's state. */
   public void visitHeldEntries(DetachedKeyGroup keyGroup, Consumer<StoredHeldEntry> heldConsumer) {
-    KeyGroup group = RestoredKeyGroup.resolveKeyGroup(keyGroup, schema).getGroup();
+    KeyGroup group = RestoredKeyGroup.resolveKeyGroup(keyGroup, this).getGroup();
     KeyGroupContents.visitContents(group, null, _ -> {}, heldConsumer);
   }
 

@@ -24,9 +24,8 @@ public final class Cell {
   private static final int COUNT = 16;
   private static final int BASE_LENGTH = 20;
   private static final int BASE_COUNT = 24;
-  private static final int LIST_FIELD_BYTES = 28;
   private static final int ORIGIN = 28;
-  private static final int PAGED_LIST_FIELD_BYTES = 32;
+  private static final int LIST_FIELD_BYTES = 32;
 
   /** Set in the {@code DATA_OFFSET} field. */
   private static final int DIRTY_FLAG = Integer.MIN_VALUE;
@@ -34,14 +33,14 @@ public final class Cell {
   private final int slot;
   private final int fieldOffset;
   private final boolean isList;
-  private final boolean isPagedList;
+  private final boolean isInRoot;
   private final int maxCount;
 
-  Cell(int slot, int fieldOffset, StateLayout.Slot state) {
+  Cell(int slot, int fieldOffset, StateLayout.Slot state, boolean isInRoot) {
     this.slot = slot;
     this.fieldOffset = fieldOffset;
     this.isList = state.kind() == StateLayout.SlotKind.LIST;
-    this.isPagedList = state.isPagedList();
+    this.isInRoot = isInRoot;
     this.maxCount = state.maxLength();
   }
 
@@ -57,6 +56,11 @@ public final class Cell {
     return maxCount;
   }
 
+  /** Returns false if the entry is narrow and lacks this cell. No other method may then be used. */
+  public boolean existsIn(long entry) {
+    return !isInRoot || fieldOffset < Entry.getFieldsEnd(entry);
+  }
+
   /** Returns the size of the elements in bytes, with their length prefixes. */
   public int getLength(long entry) {
     return getField(entry, LENGTH);
@@ -67,14 +71,11 @@ public final class Cell {
   }
 
   /**
-   * Returns what must be added to a position in a paged list, modulo 2^32, to get a number that
-   * stays the same while older elements are dropped. It is not stored in checkpoints, and takes a
-   * new random value when the list is created, replaced or rolled back.
+   * Returns what must be added to a position in a list, modulo 2^32, to get a number that stays the
+   * same while older elements are dropped. It is not stored in checkpoints, and takes a new random
+   * value when the list is created, replaced or rolled back.
    */
   public int getOrigin(long entry) {
-    if (!isPagedList) {
-      throw new IllegalStateException("State " + slot + " is not a paged list");
-    }
     return getField(entry, ORIGIN);
   }
 
@@ -165,9 +166,6 @@ public final class Cell {
   }
 
   int getFieldBytes() {
-    if (isPagedList) {
-      return PAGED_LIST_FIELD_BYTES;
-    }
     return isList ? LIST_FIELD_BYTES : VALUE_FIELD_BYTES;
   }
 
@@ -191,6 +189,11 @@ public final class Cell {
     setField(entry, CAPACITY, capacity);
   }
 
+  /** Accounts for {@code byteCount} bytes that were inserted before the cell's data. */
+  void shiftData(long entry, int byteCount) {
+    setField(entry, DATA_OFFSET, getField(entry, DATA_OFFSET) + byteCount);
+  }
+
   /** Moves the bytes of {@code source} that the change keeps to the cell of {@code target}. */
   void moveKeptBytes(long source, long target, CellChange change) {
     int sourceLength = getLength(source);
@@ -208,8 +211,6 @@ public final class Cell {
     setField(target, LENGTH, length);
     if (isList) {
       setField(target, HEAD, 0);
-    }
-    if (isPagedList) {
       setField(target, ORIGIN, getOrigin(source) + position);
     }
   }
@@ -219,13 +220,11 @@ public final class Cell {
     int addedLength = change.getAddedLength();
     int head = getField(entry, HEAD);
     int droppedLength = getLength(entry) - change.getKeptLength();
-    if (isPagedList) {
-      boolean keepsOrigin = change.getKeptLength() > 0 && !change.isPrepend();
-      setField(
-          entry,
-          ORIGIN,
-          keepsOrigin ? getOrigin(entry) + droppedLength : ThreadLocalRandom.current().nextInt());
-    }
+    boolean keepsOrigin = change.getKeptLength() > 0 && !change.isPrepend();
+    setField(
+        entry,
+        ORIGIN,
+        keepsOrigin ? getOrigin(entry) + droppedLength : ThreadLocalRandom.current().nextInt());
     int start;
     if (change.isPrepend()) {
       head = wrapIndex(head, capacity - addedLength, capacity);

@@ -7,12 +7,15 @@ import io.keyflow.state.memory.Memory;
  *
  * <pre>
  *  0 int32  allocated size, negated once the entry is freed
- *  4 int32  key length and kind
+ *  4 int32  key length and kind; in a root entry also the size of its fields
  *  8 int32  key hash and flags
  * 12 int64  root: version     map entry: next entry     timer: index in its heap
  * 20 int64  root: timestamp   map entry: address of the pointer to this entry
  * 28        the fields of each state, the key, then the data of each cell (see EntryShape)
  * </pre>
+ *
+ * <p>A later job only appends fields. A root entry that lacks some is <em>narrow</em>: their states
+ * are empty, and a write first widens it (J3).
  */
 public final class Entry {
   public static final int ROOT = 0;
@@ -31,6 +34,11 @@ public final class Entry {
   private static final int KEY_DESCRIPTOR_OFFSET = 4;
   private static final int HASH_OFFSET = 8;
   private static final int KIND_BITS = 2;
+
+  /** A root key's length has 16 bits. The size of the fields follows, in units of 4 bytes. */
+  private static final int FIELD_WORDS_SHIFT = KIND_BITS + Character.SIZE;
+
+  private static final int ROOT_KEY_MASK = (1 << FIELD_WORDS_SHIFT) - 1;
   private static final int CREATED_FLAG = 1 << HASH_BITS;
 
   /** The dirty mark of even intervals between barriers. Odd intervals use the next higher bit. */
@@ -43,7 +51,21 @@ public final class Entry {
   }
 
   public static int getKeyLength(long entry) {
-    return Memory.getInt(entry, KEY_DESCRIPTOR_OFFSET) >>> KIND_BITS;
+    return getKeyDescriptor(entry, getKind(entry)) >>> KIND_BITS;
+  }
+
+  /** Returns the offset of the key, which follows the last field that the entry has. */
+  static int getFieldsEnd(long rootEntry) {
+    int fieldWords = Memory.getInt(rootEntry, KEY_DESCRIPTOR_OFFSET) >>> FIELD_WORDS_SHIFT;
+    return HEADER_BYTES + fieldWords * Integer.BYTES;
+  }
+
+  static void setFieldsEnd(long rootEntry, int offset) {
+    int fieldWords = (offset - HEADER_BYTES) / Integer.BYTES;
+    Memory.putInt(
+        rootEntry,
+        KEY_DESCRIPTOR_OFFSET,
+        getKeyDescriptor(rootEntry, ROOT) | (fieldWords << FIELD_WORDS_SHIFT));
   }
 
   public static long getVersion(long rootEntry) {
@@ -96,14 +118,21 @@ public final class Entry {
 
   static void writeKey(long entry, EntryKey key) {
     Memory.putInt(entry, KEY_DESCRIPTOR_OFFSET, getKeyDescriptor(key));
+    if (key.getKind() == ROOT) {
+      setFieldsEnd(entry, key.getShape().getKeyOffset());
+    }
     Memory.putInt(entry, HASH_OFFSET, key.getHash());
     Memory.putBytes(
         key.getShape().getKeyAddress(entry), key.getArray(), key.getOffset(), key.getLength());
   }
 
   static boolean hasKey(long entry, EntryKey key) {
-    return Memory.getInt(entry, KEY_DESCRIPTOR_OFFSET) == getKeyDescriptor(key)
+    return getKeyDescriptor(entry, key.getKind()) == getKeyDescriptor(key)
         && key.equalsBytesAt(key.getShape().getKeyAddress(entry));
+  }
+
+  private static int getKeyDescriptor(long entry, int kind) {
+    return Memory.getInt(entry, KEY_DESCRIPTOR_OFFSET) & (kind == ROOT ? ROOT_KEY_MASK : -1);
   }
 
   private static int getKeyDescriptor(EntryKey key) {

@@ -60,6 +60,26 @@ final class EntryAllocation {
     return entry;
   }
 
+  /** Allocates a copy of a narrow root entry with all fields of {@code shape}. */
+  static long allocateWideCopy(EntryArena arena, long narrowEntry, EntryShape shape) {
+    int narrowSize = Entry.getSize(narrowEntry);
+    int narrowEnd = Entry.getFieldsEnd(narrowEntry);
+    int addedBytes = shape.getKeyOffset() - narrowEnd;
+    long entry = arena.allocateEntry(narrowSize + addedBytes);
+    Memory.copyBytes(narrowEntry + Integer.BYTES, entry + Integer.BYTES, narrowEnd - Integer.BYTES);
+    for (int offset = narrowEnd; offset < shape.getKeyOffset(); offset += Integer.BYTES) {
+      Memory.putInt(entry + offset, 0);
+    }
+    Memory.copyBytes(narrowEntry + narrowEnd, entry + shape.getKeyOffset(), narrowSize - narrowEnd);
+    for (Cell cell : shape.getCells()) {
+      if (cell.existsIn(narrowEntry)) {
+        cell.shiftData(entry, addedBytes);
+      }
+    }
+    Entry.setFieldsEnd(entry, shape.getKeyOffset());
+    return entry;
+  }
+
   /** Returns the size of the result of {@link #allocateEntry}, without its alignment. */
   static long computeEntrySize(long oldEntry, EntryChange change) {
     return computeEntrySize(oldEntry, change, sumContentBytes(oldEntry, change));

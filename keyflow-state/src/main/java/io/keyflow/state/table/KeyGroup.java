@@ -19,11 +19,12 @@ import org.jspecify.annotations.Nullable;
  */
 public final class KeyGroup {
   private final int id;
-  private final TableSchema schema;
   private final SequenceLock lock = new SequenceLock();
   private final HashIndex index = new HashIndex();
   private final EntryArena arena = new EntryArena();
   private final TimerHeap[] timerHeaps = {new TimerHeap(), new TimerHeap()};
+
+  private TableSchema schema;
 
   /** The arena's live bytes, copied so that an update in place need not load the arena. */
   private long entryBytes;
@@ -51,6 +52,11 @@ public final class KeyGroup {
     return schema;
   }
 
+  /** Replaces the schema with one that extends it. No entry changes. */
+  public void setSchema(TableSchema extendedSchema) {
+    schema = extendedSchema;
+  }
+
   public SequenceLock getLock() {
     return lock;
   }
@@ -70,9 +76,23 @@ public final class KeyGroup {
   }
 
   /**
+   * Moves a root entry if it is narrow, so that it has all fields, and returns its address. Like a
+   * compaction, that changes no contents.
+   */
+  public long widenEntry(long rootEntry) {
+    EntryShape shape = schema.getShape(Entry.ROOT);
+    if (!shape.isNarrow(rootEntry)) {
+      return rootEntry;
+    }
+    long entry = EntryAllocation.allocateWideCopy(arena, rootEntry, shape);
+    replaceEntry(rootEntry, entry);
+    return entry;
+  }
+
+  /**
    * Applies a change and returns the entry's address afterwards.
    *
-   * @param oldEntry the result of {@link #findEntry} for the change's key
+   * @param oldEntry the entry of the change's key, which must not be narrow, or the null address
    */
   public long applyChange(long oldEntry, EntryChange change) {
     long entry = oldEntry;
@@ -357,7 +377,7 @@ public final class KeyGroup {
     switch (key.getKind()) {
       case Entry.ROOT -> keyCount++;
       case Entry.MAP_ENTRY ->
-          schema.getMapField(key.getNamespace()).linkEntry(getRootEntry(key), entry);
+          schema.getMapField(key.getNamespace()).linkEntry(widenEntry(getRootEntry(key)), entry);
       case Entry.HELD -> {
         heldIndex = requireNonNullElseGet(heldIndex, HeldIndex::new);
         heldIndex.addEntry(key, Entry.getSize(entry));

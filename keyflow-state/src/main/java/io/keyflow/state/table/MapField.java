@@ -28,11 +28,11 @@ public final class MapField {
   }
 
   public int getSize(long rootEntry) {
-    return Memory.getInt(rootEntry + fieldOffset + SIZE);
+    return existsIn(rootEntry) ? Memory.getInt(rootEntry + fieldOffset + SIZE) : 0;
   }
 
   public long getFirstEntry(long rootEntry) {
-    return Memory.getLong(rootEntry + fieldOffset);
+    return existsIn(rootEntry) ? Memory.getLong(rootEntry + fieldOffset) : Memory.NULL;
   }
 
   public static long getNextEntry(long mapEntry) {
@@ -56,12 +56,18 @@ public final class MapField {
   }
 
   void relinkMovedRoot(long rootEntry) {
-    setPointer(rootEntry + fieldOffset, getFirstEntry(rootEntry));
+    if (existsIn(rootEntry)) {
+      setPointer(rootEntry + fieldOffset, getFirstEntry(rootEntry));
+    }
   }
 
   static void relinkMovedEntry(long mapEntry) {
     setPointer(Memory.getLong(mapEntry + BACK_POINTER_OFFSET), mapEntry);
     setPointer(mapEntry + NEXT_OFFSET, getNextEntry(mapEntry));
+  }
+
+  private boolean existsIn(long rootEntry) {
+    return fieldOffset < Entry.getFieldsEnd(rootEntry);
   }
 
   private static void setPointer(long pointerAddress, long mapEntry) {

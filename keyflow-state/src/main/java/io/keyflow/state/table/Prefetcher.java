@@ -66,7 +66,7 @@ public final class Prefetcher {
       int addressCount = 0;
       for (int i = 0; i < count; i++) {
         long entry = entries[i];
-        if (Entry.getKind(entry) == Entry.ROOT) {
+        if (Entry.getKind(entry) == Entry.ROOT && cell.existsIn(entry)) {
           addresses[addressCount++] = cell.getAddress(entry, 0);
           addresses[addressCount++] = cell.getAddress(entry, cell.getLength(entry));
         }
@@ -165,7 +165,7 @@ public final class Prefetcher {
       int addressCount = 0;
       for (int i = 0; i < count; i++) {
         long entry = entries[i];
-        if (Entry.getKind(entry) == Entry.ROOT && cell.isDirty(entry)) {
+        if (Entry.getKind(entry) == Entry.ROOT && cell.existsIn(entry) && cell.isDirty(entry)) {
           addresses[addressCount++] = cell.getAddress(entry, cell.getBaseLength(entry));
         }
       }

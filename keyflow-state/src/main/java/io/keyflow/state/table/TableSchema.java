@@ -10,11 +10,13 @@ public final class TableSchema {
   private final long hashSeed;
   private final EntryShape[] shapesByKind;
   private final int[] fieldIndexBySlot;
+  private final boolean hasDroppedStates;
 
   /** Creates the schema. A random {@code hashSeed} keeps input from provoking collisions. */
   public TableSchema(StateLayout layout, long hashSeed) {
     this.layout = layout;
     this.hashSeed = hashSeed;
+    hasDroppedStates = layout.slots().stream().anyMatch(StateLayout.Slot::isDropped);
     fieldIndexBySlot = new int[layout.slots().size()];
     var cells = new ArrayList<Cell>();
     var mapFields = new ArrayList<MapField>();
@@ -27,18 +29,19 @@ public final class TableSchema {
         offset += MapField.FIELD_BYTES;
       } else {
         fieldIndexBySlot[index] = cells.size();
-        cells.add(new Cell(index, offset, slot));
+        cells.add(new Cell(index, offset, slot, true));
         offset += cells.getLast().getFieldBytes();
       }
     }
-    var mapValue = new Cell(0, Entry.HEADER_BYTES, StateLayout.Slot.ofValue());
+    var mapValue = new Cell(0, Entry.HEADER_BYTES, StateLayout.Slot.ofValue(), false);
     int mapKeyOffset = Entry.HEADER_BYTES + mapValue.getFieldBytes();
     shapesByKind =
         new EntryShape[] {
-          new EntryShape(cells.toArray(Cell[]::new), mapFields.toArray(MapField[]::new), offset),
-          new EntryShape(new Cell[] {mapValue}, new MapField[0], mapKeyOffset),
-          new EntryShape(new Cell[0], new MapField[0], Entry.SECOND_WORD_OFFSET),
-          new EntryShape(new Cell[] {mapValue}, new MapField[0], mapKeyOffset)
+          new EntryShape(
+              Entry.ROOT, cells.toArray(Cell[]::new), mapFields.toArray(MapField[]::new), offset),
+          new EntryShape(Entry.MAP_ENTRY, new Cell[] {mapValue}, new MapField[0], mapKeyOffset),
+          new EntryShape(Entry.TIMER, new Cell[0], new MapField[0], Entry.SECOND_WORD_OFFSET),
+          new EntryShape(Entry.HELD, new Cell[] {mapValue}, new MapField[0], mapKeyOffset)
         };
   }
 
@@ -70,5 +73,40 @@ public final class TableSchema {
 
   public long getHashSeed() {
     return hashSeed;
+  }
+
+  /** Returns whether the key groups of {@code earlier} are valid with this schema as they are. */
+  public boolean extendsSchema(TableSchema earlier) {
+    return equals(earlier)
+        || (hashSeed == earlier.hashSeed && layout.extendsLayout(earlier.layout));
+  }
+
+  /** Returns the number of elements or map entries of a state, also in a narrow entry. */
+  public int countElements(int slot, long rootEntry) {
+    if (layout.isMapSlot(slot)) {
+      return getMapField(slot).getSize(rootEntry);
+    }
+    Cell cell = getCell(slot);
+    return cell.existsIn(rootEntry) ? cell.getCount(rootEntry) : 0;
+  }
+
+  public boolean hasDroppedStates() {
+    return hasDroppedStates;
+  }
+
+  /** Returns whether a key has only the remains of dropped states, and so counts as absent. */
+  public boolean hasOnlyDroppedStates(long rootEntry) {
+    return hasDroppedStates && !hasElements(rootEntry, false);
+  }
+
+  /** Returns whether any dropped state has elements, or else whether any other state has. */
+  public boolean hasElements(long rootEntry, boolean inDroppedState) {
+    for (int slot = 0; slot < fieldIndexBySlot.length; slot++) {
+      if (layout.slots().get(slot).isDropped() == inDroppedState
+          && countElements(slot, rootEntry) > 0) {
+        return true;
+      }
+    }
+    return false;
   }
 }

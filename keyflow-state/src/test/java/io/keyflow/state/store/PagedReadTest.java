@@ -31,7 +31,7 @@ class PagedReadTest {
               List.of(
                   StateLayout.Slot.ofMap(),
                   StateLayout.Slot.ofMap(),
-                  StateLayout.Slot.ofPagedList(MAX_LIST_LENGTH)),
+                  StateLayout.Slot.ofList(MAX_LIST_LENGTH)),
               StateLayout.NO_TTL),
           1,
           1 << 20);

@@ -60,7 +60,7 @@ final class TestStore implements AutoCloseable {
   TestStore(StateLayout layout, int keyGroupCount, long minUndoLimitBytes, StateLimits limits) {
     this.keyGroupCount = keyGroupCount;
     factory = new StoreFactory(layout, 42);
-    store = new KeyedStore(factory.getSchema(), minUndoLimitBytes, limits);
+    store = new KeyedStore(factory, minUndoLimitBytes, limits);
     recoverState();
   }
 

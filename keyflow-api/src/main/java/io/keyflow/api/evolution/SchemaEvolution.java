@@ -1,0 +1,192 @@
+package io.keyflow.api.evolution;
+
+import io.keyflow.api.codec.Schema;
+import io.keyflow.api.evolution.JobComparison.Change;
+import io.keyflow.api.evolution.JobComparison.Kind;
+import io.keyflow.api.evolution.StateSchema.Conversion;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Stream;
+
+/**
+ * Appends a job to a stored schema's history, and collects the changes.
+ *
+ * <p>Invariant (J3): without a refusal, each retained stage {@linkplain StageSchema#continues
+ * continues} the stored one, so no stored byte has to change.
+ */
+final class SchemaEvolution {
+  private final Removals removals;
+  private final Set<String> stagesWithHeldEvents;
+  private final List<Change> changes = new ArrayList<>();
+
+  SchemaEvolution(Removals removals, Set<String> stagesWithHeldEvents) {
+    this.removals = removals;
+    this.stagesWithHeldEvents = stagesWithHeldEvents;
+  }
+
+  List<Change> getChanges() {
+    return changes;
+  }
+
+  /** Only the present form of the states of {@code declared} counts, and not their history. */
+  JobSchema evolveJob(JobSchema stored, JobSchema declared) {
+    int generation = stored.generation();
+    List<StageSchema> stages = new ArrayList<>();
+    for (StageSchema stage : declared.stages()) {
+      Optional<StageSchema> storedStage = stored.findStage(stage.name());
+      if (storedStage.isPresent()) {
+        stages.add(evolveStage(storedStage.get(), stage));
+      } else {
+        generation = stored.generation() + 1;
+        stages.add(new StageSchema(stage.name(), stage.states(), generation));
+        changes.add(new Change(Kind.ADDED, stage.name(), "the stage starts empty."));
+      }
+    }
+    stored.stages().stream()
+        .filter(stage -> declared.findStage(stage.name()).isEmpty())
+        .forEach(stage -> changes.add(judgeStageRemoval(stage.name())));
+    return new JobSchema(stages, generation);
+  }
+
+  private Change judgeStageRemoval(String name) {
+    if (stagesWithHeldEvents.contains(name)) {
+      return new Change(
+          Kind.REFUSED,
+          name,
+          "the job lacks this stage, which has held events. Resolve them first, or store them with `keyflow rejected set-aside`.");
+    }
+    if (!removals.stageNames().contains(name)) {
+      return new Change(
+          Kind.REFUSED,
+          name,
+          "the job lacks this stage, so its state would be lost. Keep the stage's name, or confirm with --drop-stage %s."
+              .formatted(name));
+    }
+    return new Change(Kind.DROPPED, name, "the stage's state and timers are discarded.");
+  }
+
+  private StageSchema evolveStage(StageSchema stored, StageSchema declared) {
+    if (removals.stageNames().contains(stored.name())) {
+      refuseRemovalOfDeclared(stored.name(), "--drop-stage");
+    }
+    List<StateSchema> states = new ArrayList<>();
+    for (StateSchema state : stored.states()) {
+      String path = stored.name() + "/" + state.name();
+      int declaredSlot = declared.findSlot(state.name());
+      if (state.isDropped()) {
+        states.add(state);
+      } else if (declaredSlot < 0) {
+        states.add(state.toDropped());
+        changes.add(judgeStateRemoval(path));
+      } else {
+        states.add(evolveState(path, state, declared.states().get(declaredSlot)));
+      }
+    }
+    for (StateSchema state : declared.states()) {
+      if (!state.isDropped() && stored.findSlot(state.name()) < 0) {
+        states.add(state);
+        changes.add(
+            new Change(Kind.ADDED, stored.name() + "/" + state.name(), "the state starts empty."));
+      }
+    }
+    if (states.size() > StageSchema.MAX_SLOT_COUNT) {
+      changes.add(
+          new Change(
+              Kind.REFUSED,
+              stored.name(),
+              "the stage would have had %d states, including dropped ones; the limit is %d."
+                  .formatted(states.size(), StageSchema.MAX_SLOT_COUNT)));
+    }
+    return new StageSchema(stored.name(), states, stored.generation());
+  }
+
+  private Change judgeStateRemoval(String path) {
+    return removals.statePaths().contains(path)
+        ? new Change(Kind.DROPPED, path, "the state is discarded.")
+        : new Change(
+            Kind.REFUSED,
+            path,
+            "the stage lacks this state, so it would be lost. Keep declaring it, or confirm with --drop-state %s."
+                .formatted(path));
+  }
+
+  private void refuseRemovalOfDeclared(String path, String option) {
+    changes.add(
+        new Change(
+            Kind.REFUSED,
+            path,
+            "%s names it, but the job still declares it. Omit the option, or use a new name to start empty."
+                .formatted(option)));
+  }
+
+  private StateSchema evolveState(String path, StateSchema stored, StateSchema declared) {
+    if (removals.statePaths().contains(path)) {
+      refuseRemovalOfDeclared(path, "--drop-state");
+    }
+    try {
+      checkStructure(path, stored, declared);
+      List<Conversion> keyConversions = List.of();
+      if (stored.keySchema() != null && declared.keySchema() != null) {
+        checkMapKeys(path, stored.keySchema(), declared.keySchema());
+        keyConversions =
+            appendConversion(
+                path + "[key]", stored.keyConversions(), stored.keySchema(), declared.keySchema());
+      }
+      return new StateSchema(
+          stored.name(),
+          stored.kind(),
+          declared.keySchema(),
+          declared.valueSchema(),
+          declared.maxLength(),
+          keyConversions,
+          appendConversion(
+              path, stored.valueConversions(), stored.valueSchema(), declared.valueSchema()),
+          false);
+    } catch (IncompatibleSchemaException e) {
+      changes.add(e.toChange());
+      return stored;
+    }
+  }
+
+  private List<Conversion> appendConversion(
+      String path, List<Conversion> conversions, Schema stored, Schema declared) {
+    var _ = ValueConverter.create(path, stored, declared);
+    changes.addAll(TypeChanges.listChanges(path, stored, declared));
+    return BinaryForms.keepsBytes(stored, declared)
+        ? conversions
+        : Stream.concat(conversions.stream(), Stream.of(new Conversion(stored, declared))).toList();
+  }
+
+  private void checkStructure(String path, StateSchema stored, StateSchema declared) {
+    if (stored.kind() != declared.kind()) {
+      throw new IncompatibleSchemaException(
+          path,
+          "%s state became %s state. Declare a new state instead."
+              .formatted(stored.kind(), declared.kind()));
+    }
+    if (declared.maxLength() < stored.maxLength()) {
+      throw new IncompatibleSchemaException(
+          path,
+          "maxLength is %d, so elements would be lost. Set it to at least %d."
+              .formatted(declared.maxLength(), stored.maxLength()));
+    }
+    if (declared.maxLength() > stored.maxLength()) {
+      changes.add(
+          new Change(
+              Kind.CONVERTED,
+              path,
+              "maxLength %d becomes %d.".formatted(stored.maxLength(), declared.maxLength())));
+    }
+  }
+
+  private static void checkMapKeys(String path, Schema stored, Schema declared) {
+    if (!ConverterCompiler.isLossless(RenamedFields.applyRenames(stored, declared), declared)) {
+      throw new IncompatibleSchemaException(
+          path,
+          "the map key type %s became %s, which cannot keep all keys distinct. Keep the key type."
+              .formatted(stored, declared));
+    }
+  }
+}
