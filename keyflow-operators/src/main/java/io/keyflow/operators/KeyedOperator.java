@@ -136,6 +136,12 @@ public interface KeyedOperator extends AutoCloseable {
    */
   boolean rollBack(long checkpointId, long durableCheckpointId);
 
+  /** Makes {@link ViewReader#isRolledBack} hold for every key of the present key groups. */
+  void markAllKeysRolledBack();
+
+  /** Ends {@link ViewReader#isRolledBack} for the rollbacks and adoptions so far (R4). */
+  void finishReplay();
+
   /** Returns to a checkpoint that is durable. */
   default boolean rollBack(long durableCheckpointId) {
     return rollBack(durableCheckpointId, durableCheckpointId);

@@ -245,6 +245,16 @@ public final class StageOperator<O> implements KeyedOperator {
   }
 
   @Override
+  public void markAllKeysRolledBack() {
+    store.markAllKeysRolledBack();
+  }
+
+  @Override
+  public void finishReplay() {
+    store.finishReplay();
+  }
+
+  @Override
   public void adoptKeyGroup(DetachedKeyGroup keyGroup) {
     heldKeys.invalidateIndexes();
     store.adoptKeyGroup(keyGroup);

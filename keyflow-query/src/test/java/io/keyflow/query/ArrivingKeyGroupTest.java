@@ -7,6 +7,7 @@ import io.keyflow.runtime.security.NodeSecurity;
 import java.io.IOException;
 import java.util.Map;
 import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -37,6 +38,33 @@ class ArrivingKeyGroupTest {
       assertThat(single.readReply()).isEqualTo("+PONG");
       assertThat(multiple.readReply()).isEqualTo(":2");
       assertThat(http.readUntilClosed()).startsWith("HTTP/1.1 200");
+    }
+  }
+
+  /** R4. */
+  @Test
+  void delaysOnlyTheReadsOfAKeyThatIsReplayed() throws IOException {
+    try (var node = new FakeNode(Map.of("max-queue-delay", "1m"), NodeSecurity.DISABLED);
+        var stock = new RawConnection(node.getAddress().getRespEndpoint());
+        var subscriber = new RawConnection(node.getAddress().getRespEndpoint());
+        var java = new RawConnection(node.getAddress().getRespEndpoint())) {
+      node.setTable(FakeNode.createTable("cluster", 2, node));
+      node.setReplayedKey("{a}changed");
+
+      stock.sendBytes("MGET {a}1 {a}2\nMGET {a}1 {a}changed\n");
+      assertThat(stock.readReply()).contains("\"{a}1\"", "\"{a}2\"");
+      assertThat(java.executeCommand("KF.GET", "{a}changed", "", "cluster"))
+          .isEqualTo("+RECOVERING 2 cluster");
+      assertThat(java.executeCommand("KF.GET", "{a}1", "", "cluster"))
+          .startsWith("{\"key\":\"{a}1\"");
+      subscriber.executeCommand("SSUBSCRIBE", "{a}changed");
+      subscriber.executeCommand("SSUBSCRIBE", "{a}1");
+      assertThat(subscriber.readReply()).startsWith("*[smessage, {a}1, {");
+
+      node.setReplayedKey("");
+
+      assertThat(stock.readReply()).contains("\"{a}1\"", "\"{a}changed\"");
+      assertThat(subscriber.readReply()).startsWith("*[smessage, {a}changed, {");
     }
   }
 

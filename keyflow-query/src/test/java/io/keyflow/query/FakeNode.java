@@ -56,6 +56,7 @@ public final class FakeNode implements QueryBackend, AutoCloseable {
   private volatile byte[] largeValue = LARGE_VALUE;
   private volatile List<String> viewProblems = List.of();
   private volatile boolean areKeyGroupsArriving;
+  private volatile String replayedKey = "";
   private volatile boolean isDefaultViewLarge;
   private volatile boolean isJobSuspended;
   private volatile boolean isWaitingForWriter;
@@ -220,7 +221,22 @@ public final class FakeNode implements QueryBackend, AutoCloseable {
 
   @Override
   public boolean isReady() {
+    return ready && replayedKey.isEmpty();
+  }
+
+  @Override
+  public boolean isAnswering() {
     return ready;
+  }
+
+  /** Starts a recovery in which only {@code key} waits, or ends it if {@code key} is empty. */
+  public void setReplayedKey(String key) {
+    replayedKey = key;
+    setKeyGroupsArriving(!key.isEmpty());
+  }
+
+  private boolean isReplayed(byte[] key, int keyLength) {
+    return !replayedKey.isEmpty() && replayedKey.equals(new String(key, 0, keyLength, UTF_8));
   }
 
   @Override
@@ -254,6 +270,14 @@ public final class FakeNode implements QueryBackend, AutoCloseable {
           arrivingQueryCount.incrementAndGet();
         }
         return isArriving;
+      }
+
+      @Override
+      public KeyWait getKeyWait(int viewIndex, int keyGroup, byte[] key, int keyLength) {
+        if (replayedKey.isEmpty()) {
+          return KeyWait.KEY_GROUP;
+        }
+        return isReplayed(key, keyLength) ? KeyWait.REPLAY : KeyWait.NONE;
       }
 
       @Override
@@ -299,7 +323,9 @@ public final class FakeNode implements QueryBackend, AutoCloseable {
       int viewIndex, int keyGroup, byte[] key, int keyLength, ReadResult result) {
     long readVersion = version.get();
     LocationTable served = table;
-    if (!ready || served.getOwner(keyGroup).respAddress().port() != address.port()) {
+    if (!ready
+        || isReplayed(key, keyLength)
+        || served.getOwner(keyGroup).respAddress().port() != address.port()) {
       return false;
     }
     readListener.accept(new String(key, 0, keyLength, UTF_8));

@@ -242,6 +242,7 @@ public final class AnswerChecker {
                   request.minScanCount() >>> VALUE_BITS,
                   earlierMillis,
                   answer.attempt(),
+                  nowMillis,
                   answer.key()));
     }
     return true;

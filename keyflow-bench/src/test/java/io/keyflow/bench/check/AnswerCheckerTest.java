@@ -51,6 +51,33 @@ class AnswerCheckerTest {
     assertThat(checker.getRolledBackReadCount()).isOne();
   }
 
+  /** R4. The second attempt starts at 5,000 ms. */
+  @ParameterizedTest
+  @CsvSource({"4900, 5050, true", "4900, 5999, true", "4900, 6000, false", "5010, 5050, false"})
+  void detectsAnOlderAnswerBeforeTheReplayCanTimeOut(
+      long earlierMillis, long laterMillis, boolean isViolation) {
+    checker.checkReply(
+        checker.beginRequest(0, 0),
+        formatAnswer(1, 2, 0, 1).getBytes(StandardCharsets.UTF_8),
+        null,
+        earlierMillis);
+    checker.checkReply(
+        checker.beginRequest(0, 0),
+        formatAnswer(2, 1, 0).getBytes(StandardCharsets.UTF_8),
+        null,
+        laterMillis);
+
+    violations
+        .getRolledBackReads()
+        .checkReads(
+            Event.parseLine(
+                    "{\"time_ms\":5000,\"node\":\"a\",\"type\":\"attempt_started\",\"attempt\":2}")
+                .toList(),
+            violations);
+
+    assertThat(violations.getSummary().counts().containsKey(Promise.P4)).isEqualTo(isViolation);
+  }
+
   @Test
   void acceptsADelayedReplyToAnEarlierRequest() throws IOException {
     var earlierRequest = checker.beginRequest(0, 0);

@@ -18,14 +18,16 @@ import org.jspecify.annotations.Nullable;
 /**
  * One client's unanswered reads for one worker.
  *
- * <p>A refusal or a connection failure suspends the queue. It then sends no reads, and holds one
+ * <p>A refusal or a connection failure suspends the queue. It then repeats no read, and holds one
  * status watch until the worker reports that it is ready in the attempt of the client's table. A
- * recovery therefore adds a few messages per worker, however many reads wait.
+ * recovering worker answers for some keys (R4), so it still gets new reads until it has refused
+ * many in succession. A recovery therefore adds a few messages per worker, however many reads wait.
  */
 final class WorkerQueue {
   /** Bounds how long a large batch delays other reads on a shared connection. */
   private static final int MAX_IN_FLIGHT_COUNT = 1_024;
 
+  private static final int MAX_SUCCESSIVE_REFUSAL_COUNT = 32;
   private static final long MAX_BACKOFF_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
 
   static {
@@ -38,10 +40,14 @@ final class WorkerQueue {
   private final RouterEnvironment environment;
   private final Backoff backoff;
   private final Queue<KeyRead> waiting = new ArrayDeque<>(1);
+  private final Queue<KeyRead> suspended = new ArrayDeque<>(0);
   private final Set<Request> inFlight = new LinkedHashSet<>(2);
 
   /** Not null while the queue is suspended. */
   private @Nullable ReadinessWatch watch;
+
+  /** How many more reads the worker may refuse while the queue is suspended. */
+  private int remainingRefusalCount = MAX_SUCCESSIVE_REFUSAL_COUNT;
 
   private boolean progressedSinceCheck = true;
   private String delayCause = "has not replied";
@@ -60,7 +66,7 @@ final class WorkerQueue {
   }
 
   boolean isEmpty() {
-    return waiting.isEmpty() && inFlight.isEmpty();
+    return waiting.isEmpty() && suspended.isEmpty() && inFlight.isEmpty();
   }
 
   /** Returns whether reads have waited without any answer since the previous call. */
@@ -78,6 +84,7 @@ final class WorkerQueue {
   List<KeyRead> removeReads(Predicate<KeyRead> condition) {
     List<KeyRead> removed = new ArrayList<>();
     inFlight.removeIf(request -> condition.test(request.read) && removed.add(request.read));
+    suspended.removeIf(read -> condition.test(read) && removed.add(read));
     waiting.removeIf(read -> condition.test(read) && removed.add(read));
     sendWaitingReads();
     return removed;
@@ -99,8 +106,11 @@ final class WorkerQueue {
   }
 
   private void sendWaitingReads() {
-    while (watch == null && inFlight.size() < MAX_IN_FLIGHT_COUNT && !waiting.isEmpty()) {
-      KeyRead read = waiting.remove();
+    while (inFlight.size() < (watch == null ? MAX_IN_FLIGHT_COUNT : remainingRefusalCount)) {
+      KeyRead read = watch == null && !suspended.isEmpty() ? suspended.remove() : waiting.poll();
+      if (read == null) {
+        return;
+      }
       if (!read.isAbandoned()) {
         var request = new Request(read);
         inFlight.add(request);
@@ -116,8 +126,9 @@ final class WorkerQueue {
     }
   }
 
-  private void suspendWith(KeyRead read, String cause) {
-    waiting.add(read);
+  private void suspendWith(KeyRead read, String cause, boolean mayAnswerOtherKeys) {
+    suspended.add(read);
+    remainingRefusalCount = mayAnswerOtherKeys ? Math.max(0, remainingRefusalCount - 1) : 0;
     delayCause = cause;
     if (watch == null) {
       startWatch();
@@ -149,10 +160,11 @@ final class WorkerQueue {
         return;
       }
       if (envelope.getAttempt() < router.getHighestAttempt()) {
-        suspendWith(read, "answered from the superseded attempt " + envelope.getAttempt());
+        suspendWith(read, "answered from the superseded attempt " + envelope.getAttempt(), false);
         return;
       }
       progressedSinceCheck = true;
+      remainingRefusalCount = MAX_SUCCESSIVE_REFUSAL_COUNT;
       backoff.reset();
       sendWaitingReads();
       router.onAnswer(address, read, envelope);
@@ -161,7 +173,7 @@ final class WorkerQueue {
     @Override
     public void onRefusal(NodeStatus status) {
       if (inFlight.remove(this)) {
-        suspendWith(read, describeStatus(status));
+        suspendWith(read, describeStatus(status), status.state() == NodeStatus.State.RECOVERING);
       }
       router.onWorkerStatus(address, status);
     }
@@ -172,7 +184,7 @@ final class WorkerQueue {
         return;
       }
       if (retryable) {
-        suspendWith(read, "is unavailable: " + cause);
+        suspendWith(read, "is unavailable: " + cause, false);
         router.onWorkerUnreachable(address);
       } else {
         // A node with another certificate authority or token may have taken the address.

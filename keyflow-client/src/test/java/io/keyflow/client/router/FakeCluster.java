@@ -35,6 +35,7 @@ final class FakeCluster implements QueryTransport, Timers {
     LocationTable table;
     CoordinatorAddresses coordinators;
     boolean ready = true;
+    String unchangedKey = "";
     boolean silent;
     boolean refusingConnections;
     boolean untrusted;
@@ -128,7 +129,7 @@ final class FakeCluster implements QueryTransport, Timers {
         node,
         listener,
         () -> {
-          if (node.ready
+          if ((node.ready || node.unchangedKey.equals(new String(key, UTF_8)))
               && node.table.getClusterId().equals(clusterId)
               && node.table.getOwner(KeyGroups.getKeyGroup(key)).respAddress().equals(address)) {
             listener.onAnswer(createEnvelope(node.table.getEpoch(), 0));

@@ -155,7 +155,7 @@ class QueryRouterTest {
   }
 
   @Test
-  void sendsNoReadsWhileWorkerRecovers() {
+  void stopsSendingReadsThatARecoveringWorkerKeepsRefusing() {
     first.watchCount = 0;
     second.watchCount = 0;
     cluster.startAttempt("cluster", 6, false, first, second);
@@ -164,13 +164,36 @@ class QueryRouterTest {
       results.add(submitQuery(router, 60_000, FIRST_KEY));
       cluster.advanceMillis(2);
     }
-    assertThat(first.readCount).isEqualTo(2);
+    assertThat(first.readCount).isEqualTo(1 + 32);
     assertThat(first.watchCount + second.watchCount).isLessThan(10);
 
     first.setStatus(first.table, true);
     cluster.advanceMillis(2);
 
     assertThat(results).allSatisfy(result -> assertThat(result.attempts).containsExactly(6L));
+  }
+
+  /** R4. */
+  @Test
+  void readsUnchangedKeysWhileOthersWaitForTheirWorker() {
+    cluster.startAttempt("cluster", 6, false, first);
+    first.unchangedKey = SECOND_KEY;
+    cluster.advanceMillis(10);
+    first.readCount = 0;
+    List<Result> waiting = new ArrayList<>();
+    for (int index = 0; index < 100; index++) {
+      waiting.add(submitQuery(router, 60_000, FIRST_KEY));
+      cluster.advanceMillis(2);
+      Result unchanged = submitQuery(router, 60_000, SECOND_KEY);
+      cluster.advanceMillis(2);
+      assertThat(unchanged.attempts).containsExactly(6L);
+    }
+    assertThat(first.readCount).as("no read is repeated").isEqualTo(200);
+
+    first.setStatus(first.table, true);
+    cluster.advanceMillis(2);
+
+    assertThat(waiting).allSatisfy(result -> assertThat(result.attempts).containsExactly(6L));
   }
 
   @Test

@@ -80,6 +80,11 @@ public record TableViewReader(
   }
 
   @Override
+  public boolean isRolledBack(int keyGroup, byte[] key, int keyLength) {
+    return delegate.isRolledBack(keyGroup, key, keyLength);
+  }
+
+  @Override
   public boolean isWaitingForWriter() {
     return delegate.isWaitingForWriter();
   }

@@ -95,6 +95,11 @@ public final class StageViewReader implements ViewReader, StateReader {
   }
 
   @Override
+  public boolean isRolledBack(int keyGroup, byte[] key, int keyLength) {
+    return reader.isRolledBack(keyGroup, key, keyLength);
+  }
+
+  @Override
   public boolean isWaitingForWriter() {
     return reader.isWaitingForWriter();
   }

@@ -43,6 +43,9 @@ public interface ViewReader {
     return () -> {};
   }
 
+  /** See {@link io.keyflow.state.store.KeyReader#isRolledBack}. */
+  boolean isRolledBack(int keyGroup, byte[] key, int keyLength);
+
   /** See {@link io.keyflow.state.store.KeyReader#isWaitingForWriter}. */
   boolean isWaitingForWriter();
 

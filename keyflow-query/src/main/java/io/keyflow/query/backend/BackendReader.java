@@ -2,6 +2,16 @@ package io.keyflow.query.backend;
 
 /** Reads views of keyed state. Confined to the thread that created it. */
 public interface BackendReader extends AutoCloseable {
+  /** What a key of an {@linkplain #isArriving arriving} key group waits for. */
+  enum KeyWait {
+    /** A recovery answers for the key already (R4). */
+    NONE,
+    /** No key of its key group is answered yet. */
+    KEY_GROUP,
+    /** The replay of its events, while other keys are answered. */
+    REPLAY
+  }
+
   /**
    * Reads one key in the order of invariant L4: the serving attempt, the value, then the lease and
    * the attempt again. A {@link RuntimeException} from a view function fails only this query.
@@ -27,6 +37,11 @@ public interface BackendReader extends AutoCloseable {
    */
   default boolean isArriving(int keyGroup) {
     return false;
+  }
+
+  /** Requires {@link #isArriving}. The parameters are those of a read. */
+  default KeyWait getKeyWait(int viewIndex, int keyGroup, byte[] key, int keyLength) {
+    return KeyWait.KEY_GROUP;
   }
 
   /**

@@ -56,7 +56,15 @@ public interface QueryBackend {
    */
   boolean isReady();
 
-  /** Returns the attempt in which this node now answers for a key group, or {@link #NOT_SERVED}. */
+  /** Like {@link #isReady}, but also holds while a recovering worker answers for only some keys. */
+  default boolean isAnswering() {
+    return isReady();
+  }
+
+  /**
+   * Returns the attempt in which this node now answers for any keys of a key group, or {@link
+   * #NOT_SERVED}.
+   */
   default long getServedAttempt(int keyGroup) {
     return NOT_SERVED;
   }

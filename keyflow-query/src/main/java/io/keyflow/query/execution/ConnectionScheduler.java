@@ -90,9 +90,9 @@ public final class ConnectionScheduler {
         : new InputConfirmation(confirmer, this::scheduleIteration, resultListener);
   }
 
-  /** Returns whether a query of {@code connection} must wait for a handoff of {@code keyGroup}. */
-  boolean awaitKeyGroup(int keyGroup, ScheduledConnection connection) {
-    return executor.getReader().isArriving(keyGroup) && arrivalWaiters.tryAddConnection(connection);
+  /** Returns whether a query of {@code connection} must wait for a handoff or a recovery. */
+  boolean awaitKey(Query query, ScheduledConnection connection) {
+    return executor.shouldAwaitKey(query) && arrivalWaiters.tryAddConnection(connection);
   }
 
   public ReadPool getPool() {

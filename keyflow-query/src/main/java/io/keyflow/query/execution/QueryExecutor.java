@@ -172,6 +172,22 @@ public final class QueryExecutor implements QueryResult, AutoCloseable {
   }
 
   /**
+   * Returns whether a query should wait for the end of a handoff or a recovery. That delays the
+   * later replies of its connection, so a client that retries single keys gets a refusal instead.
+   */
+  boolean shouldAwaitKey(Query query) {
+    if (!reader.isArriving(query.getKeyGroup()) || findError(query) != null) {
+      return false;
+    }
+    return switch (reader.getKeyWait(
+        query.getViewIndex(), query.getKeyGroup(), query.getKey(), query.getKeyLength())) {
+      case NONE -> false;
+      case KEY_GROUP -> true;
+      case REPLAY -> !query.expectsStatus();
+    };
+  }
+
+  /**
    * Returns whether a query is valid and the location table names this node as its owner, without a
    * read. Otherwise the getters describe the refusal or the redirect.
    */

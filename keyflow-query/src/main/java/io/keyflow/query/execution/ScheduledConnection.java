@@ -195,7 +195,7 @@ public abstract class ScheduledConnection extends ChannelInboundHandlerAdapter {
   protected final boolean tryExecuteQuery(Query query, long waitStartNanos) {
     QueryExecutor executor = getExecutor();
     slot.recordActivity(Rank.HAS_READ_STATE, executor.getClockNanos());
-    if (scheduler.awaitKeyGroup(query.getKeyGroup(), this)) {
+    if (scheduler.awaitKey(query, this)) {
       isQuerySuspended = true;
       return false;
     }

@@ -164,9 +164,9 @@ public final class SubscriptionRegistry {
     }
   }
 
-  /** A worker that is recovering does not spend its time on reads that it would refuse. */
+  /** A worker does not spend its time on reads if it would refuse them all. */
   void confirmLease(LeaseConfirmer.Listener listener) {
-    if (backend.isReady()) {
+    if (backend.isAnswering()) {
       scheduler.confirmLease(listener);
     } else {
       listener.onResult(false);
@@ -218,7 +218,7 @@ public final class SubscriptionRegistry {
     if (retryCount % RETRIES_PER_TABLE_POLL == 0) {
       refusedSubscriptions.addAll(removeAll(polledSubscriptions));
     }
-    if (backend.isReady()) {
+    if (backend.isAnswering()) {
       removeAll(refusedSubscriptions)
           .forEach(subscription -> subscription.subscriber.queuePush(subscription));
     } else if (!backend.isTableCurrent() || backend.isJobSuspended()) {

@@ -94,6 +94,18 @@ final class ChangeRecord {
     return change.getKey().getHash();
   }
 
+  /**
+   * Omits map entries, which change only with their root entry, and timers, which no view reads.
+   */
+  void reportKey(KeyGroup group, UndoLog.KeyListener listener) {
+    int updateTag = tag & ~DELETION_FLAG;
+    if (updateTag == Entry.ROOT) {
+      listener.onKeyUndone(group, getKeyHash());
+    } else if (updateTag == HELD_TAG) {
+      listener.onKeyUndone(group, change.getKey().getRootKey().getHash());
+    }
+  }
+
   /** Applies the record, and returns the updated entry or the null address. */
   long applyTo(KeyGroup group, long probeHint) {
     if (tag == VERSION_FLOOR_TAG) {

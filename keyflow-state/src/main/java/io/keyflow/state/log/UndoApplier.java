@@ -16,12 +16,15 @@ import org.jspecify.annotations.Nullable;
 final class UndoApplier {
   private final TableSchema schema;
   private final IntFunction<@Nullable KeyGroup> groups;
+  private final UndoLog.KeyListener keyListener;
   private final Prefetcher prefetcher;
   private final RecordInput input = new RecordInput();
   private final List<ChangeRecord> records = new ArrayList<>();
   private final List<KeyGroup> recordGroups = new ArrayList<>();
 
-  UndoApplier(TableSchema schema, IntFunction<@Nullable KeyGroup> groups) {
+  UndoApplier(
+      TableSchema schema, IntFunction<@Nullable KeyGroup> groups, UndoLog.KeyListener keyListener) {
+    this.keyListener = keyListener;
     this.schema = schema;
     this.groups = groups;
     this.prefetcher = new Prefetcher(schema);
@@ -71,6 +74,7 @@ final class UndoApplier {
     }
     for (int index = end - 1; index >= start; index--) {
       KeyGroup group = recordGroups.get(index);
+      records.get(index).reportKey(group, keyListener);
       group.getLock().beginWrite();
       long entry = records.get(index).applyTo(group, prefetcher.getProbeHint(index - start));
       if (entry != Memory.NULL) {

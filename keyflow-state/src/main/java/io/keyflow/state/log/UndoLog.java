@@ -21,6 +21,12 @@ public final class UndoLog {
   /** The heap memory of a generation, which bounds their number while the input is idle. */
   private static final int GENERATION_OVERHEAD_BYTES = 64;
 
+  /** Learns which keys a rollback changes. */
+  public interface KeyListener {
+    /** Is called at least once for each key whose state or held events are undone. */
+    void onKeyUndone(KeyGroup group, int keyHash);
+  }
+
   private record Generation(long startCheckpointId, List<SharedBytes> segments, long sizeBytes) {}
 
   private final ArrayDeque<Generation> closedGenerations = new ArrayDeque<>();
@@ -84,14 +90,15 @@ public final class UndoLog {
    * the log does not reach back to it, clears the log and returns false. Nothing is recorded until
    * {@link #startGeneration}.
    */
-  public boolean rollBack(long checkpointId, IntFunction<@Nullable KeyGroup> groups) {
+  public boolean rollBack(
+      long checkpointId, IntFunction<@Nullable KeyGroup> groups, KeyListener keyListener) {
     closeGeneration();
     isRecording = false;
     if (closedGenerations.stream().noneMatch(closed -> closed.startCheckpointId == checkpointId)) {
       clear();
       return false;
     }
-    var applier = new UndoApplier(schema, groups);
+    var applier = new UndoApplier(schema, groups, keyListener);
     while (!closedGenerations.isEmpty()
         && closedGenerations.getLast().startCheckpointId >= checkpointId) {
       Generation generation = closedGenerations.removeLast();

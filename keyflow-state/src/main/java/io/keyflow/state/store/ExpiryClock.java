@@ -43,6 +43,14 @@ final class ExpiryClock {
     maxExpiredTimestamp = timestamp;
   }
 
+  /** Returns the greatest timestamp for which {@link #isExpired(long)} holds. */
+  long computeExpiryBound() {
+    long now = sourceTimeMillis;
+    return ttlMillis == StateLayout.NO_TTL || now < Long.MIN_VALUE + ttlMillis
+        ? maxExpiredTimestamp
+        : Math.max(maxExpiredTimestamp, now - ttlMillis);
+  }
+
   /** Like {@link #isExpired(long)}, within the limit of the key's group. */
   boolean isExpired(KeyGroup group, long timestamp) {
     return isExpired(timestamp) && timestamp <= group.getMaxExpiredTimestamp();

@@ -50,6 +50,7 @@ public final class KeyReader implements KeyState {
   private final KeyGroupLookup groups;
   private final ReadSection section;
   private final KeyWatches watches;
+  private final RolledBackKeys rolledBackKeys;
   private final EntryCopier copier;
   private final ElementConverter converter;
   private final PageCopier pageCopier;
@@ -68,8 +69,15 @@ public final class KeyReader implements KeyState {
   private int pageSlot;
   private long version;
   private boolean hasConflict;
+  private boolean hadExpired;
 
-  KeyReader(TableSchema schema, KeyGroupLookup groups, ExpiryClock clock, KeyWatches watches) {
+  KeyReader(
+      TableSchema schema,
+      KeyGroupLookup groups,
+      ExpiryClock clock,
+      KeyWatches watches,
+      RolledBackKeys rolledBackKeys) {
+    this.rolledBackKeys = rolledBackKeys;
     this.watches = watches;
     this.schema = schema;
     this.groups = groups;
@@ -136,6 +144,24 @@ public final class KeyReader implements KeyState {
           });
     } catch (ReadLimitException _) {
       return Result.TOO_LARGE;
+    } finally {
+      section.resumeWriter();
+    }
+  }
+
+  /**
+   * Returns whether the key may be older than before a rollback or on its previous owner, until
+   * {@link KeyedStore#finishReplay} (R4). It also holds for a held key, and if the key group is
+   * missing. A result of false stays valid until the next rollback or adoption.
+   */
+  public boolean isRolledBack(int keyGroup, byte[] key, int length) {
+    section.selectKey(keyGroup, key, 0, length);
+    try {
+      // The lookup of the key group comes first, because an adoption adds its keys before itself.
+      return section.runCopy(this::checkExpiry) != ReadSection.Outcome.VALID
+          || hadExpired
+          || section.getHeldHeaderEntry() != Memory.NULL
+          || rolledBackKeys.containsKey(keyGroup, section.getKey().getHash());
     } finally {
       section.resumeWriter();
     }
@@ -256,6 +282,12 @@ public final class KeyReader implements KeyState {
   @Override
   public ByteReader readMapEntries(int slot) {
     return converter.copyState(slot, readStoredElements(slot));
+  }
+
+  private void checkExpiry() {
+    hadExpired =
+        section.getEntry() != Memory.NULL
+            && rolledBackKeys.containsTimestamp(Entry.getTimestamp(section.getEntry()));
   }
 
   private Result startRun(Runnable copy) {

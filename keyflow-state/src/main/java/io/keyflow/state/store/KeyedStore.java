@@ -58,6 +58,7 @@ public final class KeyedStore implements AutoCloseable {
   /** The dropped key groups that may have undo records since the last barrier. */
   private final BitSet droppedWithUndoRecords;
 
+  private final RolledBackKeys rolledBackKeys = new RolledBackKeys();
   private final UndoLog undoLog;
   private final Snapshotter snapshotter;
   private final ExpiryClock clock;
@@ -356,11 +357,12 @@ public final class KeyedStore implements AutoCloseable {
       if (!snapshotter.existedAt(group, checkpointId)) {
         freeGroup(group);
       } else if (retired.findGroup(group.getId()) != null) {
+        rolledBackKeys.addKeyGroup(group.getId()); // Its next owner may have answered.
         directory.addGroup(group);
         retired.removeGroup(group);
       }
     }
-    boolean isRolledBack = undoLog.rollBack(checkpointId, directory::findGroup);
+    boolean isRolledBack = undoLog.rollBack(checkpointId, directory::findGroup, rolledBackKeys);
     directory.listGroups().forEach(isRolledBack ? timerIndex::updateKeyGroup : this::freeGroup);
     if (!isRolledBack) {
       snapshotter.clearHistory();
@@ -368,6 +370,7 @@ public final class KeyedStore implements AutoCloseable {
     snapshotter.resetTo(checkpointId, durableCheckpointId);
     undoLog.discardBefore(durableCheckpointId);
     startInterval(checkpointId);
+    rolledBackKeys.addExpiredKeys(clock.computeExpiryBound());
     clock.setSourceTime(Long.MIN_VALUE);
     clock.setMaxExpiredTimestamp(Long.MIN_VALUE);
     directory.listGroups().forEach(group -> group.setMaxExpiredTimestamp(Long.MAX_VALUE));
@@ -376,6 +379,16 @@ public final class KeyedStore implements AutoCloseable {
     watches.recordRollback();
     pageMaintenance.delayAfterRollback();
     return isRolledBack;
+  }
+
+  /** Makes {@link KeyReader#isRolledBack} hold for every key of the present key groups. */
+  public void markAllKeysRolledBack() {
+    directory.listGroups().forEach(group -> rolledBackKeys.addKeyGroup(group.getId()));
+  }
+
+  /** Records that no key is older than before the rollbacks and adoptions so far (R4). */
+  public void finishReplay() {
+    rolledBackKeys.clear();
   }
 
   /**
@@ -401,6 +414,7 @@ public final class KeyedStore implements AutoCloseable {
         restored.isConverted(),
         lastCheckpointId);
     timerIndex.updateKeyGroup(group);
+    rolledBackKeys.addKeyGroup(group.getId());
     directory.addGroup(group);
     purge.scheduleKeyGroup(group);
     watches.recordAdoption(group.getId());
@@ -499,7 +513,7 @@ public final class KeyedStore implements AutoCloseable {
 
   /** Creates a reader for one other thread. Any thread may call this. */
   public KeyReader createReader() {
-    return new KeyReader(schema, this::findReadableGroup, clock, watches);
+    return new KeyReader(schema, this::findReadableGroup, clock, watches, rolledBackKeys);
   }
 
   @Override

@@ -78,7 +78,7 @@ class KeyReaderTest {
   void openWriteSectionMakesAReadBusy() {
     var group = new KeyGroup(0, test.factory.getSchema());
     var groupReader =
-        new KeyReader(group.getSchema(), _ -> group, new ExpiryClock(TestStore.LAYOUT), null);
+        new KeyReader(group.getSchema(), _ -> group, new ExpiryClock(TestStore.LAYOUT), null, null);
 
     group.getLock().beginWrite();
     assertThat(test.readKey(groupReader, "key", () -> {})).isEqualTo(KeyReader.Result.BUSY);
@@ -90,7 +90,7 @@ class KeyReaderTest {
   void readWaitsForAWriterThatIsPreemptedInItsWriteSection() {
     var group = new KeyGroup(0, test.factory.getSchema());
     var groupReader =
-        new KeyReader(group.getSchema(), _ -> group, new ExpiryClock(TestStore.LAYOUT), null);
+        new KeyReader(group.getSchema(), _ -> group, new ExpiryClock(TestStore.LAYOUT), null, null);
     group.getLock().beginWrite();
     long startNanos = System.nanoTime();
 
@@ -113,6 +113,7 @@ class KeyReaderTest {
               return group;
             },
             new ExpiryClock(TestStore.LAYOUT),
+            null,
             null);
     for (int section = 0; section < 2; section++) {
       group.getLock().beginWrite();

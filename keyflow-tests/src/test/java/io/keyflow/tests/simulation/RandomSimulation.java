@@ -39,11 +39,13 @@ public record RandomSimulation(long seed, int workerCount) {
       long checkpointCount,
       long savepointCount,
       long answerCount,
+      long earlyAnswerCount,
       long eventCount,
       long simulatedSeconds,
       Map<ReplicationCase, Long> replicationCounts,
       Map<TimeChecker.Case, Long> timeCounts) {
-    static final Coverage NONE = new Coverage(0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, Map.of(), Map.of());
+    static final Coverage NONE =
+        new Coverage(0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, Map.of(), Map.of());
 
     Coverage add(Coverage other) {
       return new Coverage(
@@ -56,6 +58,7 @@ public record RandomSimulation(long seed, int workerCount) {
           checkpointCount + other.checkpointCount,
           savepointCount + other.savepointCount,
           answerCount + other.answerCount,
+          earlyAnswerCount + other.earlyAnswerCount,
           eventCount + other.eventCount,
           simulatedSeconds + other.simulatedSeconds,
           addCounts(replicationCounts, other.replicationCounts),
@@ -98,6 +101,7 @@ public record RandomSimulation(long seed, int workerCount) {
           cluster.getCheckpointChecker().getCompletedCount(),
           cluster.getCheckpointChecker().getSavepointCount(),
           cluster.getAnswerChecker().getAnswerCount(),
+          cluster.getAnswerChecker().getEarlyAnswerCount(),
           events.getEventCount(),
           TimeUnit.NANOSECONDS.toSeconds(events.getNowNanos()),
           cluster.getReplicationChecker().getCaseCounts(),

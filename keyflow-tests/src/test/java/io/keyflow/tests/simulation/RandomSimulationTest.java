@@ -33,6 +33,7 @@ class RandomSimulationTest {
         .isGreaterThan(SEED_COUNT / 5);
     assertThat(coverage.voterChangeCount()).isGreaterThan(SEED_COUNT / 4);
     assertThat(coverage.savepointCount()).isGreaterThan(SEED_COUNT / 10);
+    assertThat(coverage.earlyAnswerCount()).isGreaterThan(SEED_COUNT);
     assertReplicationCoverage(coverage.replicationCounts());
     for (TimeChecker.Case timeCase : TimeChecker.Case.values()) {
       assertThat(coverage.timeCounts().getOrDefault(timeCase, 0L))

@@ -35,7 +35,7 @@ import org.slf4j.LoggerFactory;
  * <p>Thread ownership: the control thread.
  *
  * <p>Invariants: entering an attempt releases the previous lease permanently (L2). Queries are
- * served only in CAUGHT_UP (R2).
+ * served only in CAUGHT_UP (R2), except for the keys that no rollback has changed (R4).
  */
 final class AttemptLifecycle {
   private static final Logger LOG = LoggerFactory.getLogger(AttemptLifecycle.class);

@@ -115,6 +115,9 @@ final class AttemptRunner {
         Math.min(
             clock.convertToElapsedNanos(plan.getReadUpToMillis()),
             progress.startNanos - settings.source().catchUpLag().toNanos()));
+    if (servesUnchangedKeys(plan) && progress.workerIndex >= 0) {
+      serving.startServingUnchangedKeys(progress.attempt.value(), progress.ownedKeyGroups);
+    }
 
     reports.requestReport();
   }
@@ -137,6 +140,7 @@ final class AttemptRunner {
 
   void onRolledBack(List<BitSet> missingKeyGroups) {
     lifecycle.finishRollback();
+    serving.onMoreKeysAvailable();
     loader.restoreKeyGroups(missingKeyGroups);
   }
 
@@ -156,6 +160,7 @@ final class AttemptRunner {
 
   void onLagDropped() {
     catchUpGate.onLagDropped();
+    serving.onMoreKeysAvailable();
   }
 
   void failAttempt(AttemptFailure failure) {
@@ -194,6 +199,13 @@ final class AttemptRunner {
   void stop() {
     catchUpGate.cancelWait();
     loader.cancelLoading();
+  }
+
+  /** Catch-up offsets mean that even an unchanged key may lack a completed checkpoint's input. */
+  private boolean servesUnchangedKeys(AttemptPlan plan) {
+    return plan.hasReplicatedRestore()
+        && !plan.getHasCatchUpOffsets()
+        && settings.source().serveWhileBehind();
   }
 
   private void finishCatchUp() {

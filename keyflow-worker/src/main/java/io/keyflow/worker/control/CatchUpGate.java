@@ -1,14 +1,16 @@
 package io.keyflow.worker.control;
 
 import io.keyflow.runtime.Clock;
+import io.keyflow.worker.dataflow.CatchUpSample;
 import io.keyflow.worker.task.SourceConfig;
 import java.time.Duration;
 
 /**
- * Decides when this worker answers queries again in a recovery (R2). It does so at once if it has
- * the catch-up markers and a lag under {@code source.catch-up-lag}. With {@code
- * source.serve-while-behind}, the lag is awaited for only {@link #TIMEOUT}, from when every member
- * has its state and the replay has reached any catch-up offsets. Those offsets have no timeout.
+ * Decides when this worker answers for all of its keys again in a recovery (R2). It does so at once
+ * if it has finished its replay and has a lag under {@code source.catch-up-lag}. The replay's
+ * timers, and with {@code source.serve-while-behind} also the lag, are awaited for only {@link
+ * #TIMEOUT}, from when every member has its state and the replay has reached any catch-up offsets.
+ * Those offsets have no timeout.
  *
  * <p>Thread ownership: the control thread.
  */
@@ -75,9 +77,7 @@ final class CatchUpGate {
     }
     boolean hasMarkers = markerNanos != NOT_YET;
     boolean hasTimedOut = hasTimedOutSince(hasCatchUpOffsets ? markerNanos : jobRestoredNanos);
-    if ((hasTimedOut && config.serveWhileBehind())
-        || (hasMarkers
-            && context.dataflow().sampleCatchUp().lagMillis() < config.catchUpLag().toMillis())) {
+    if ((hasTimedOut && config.serveWhileBehind()) || (hasMarkers && isCaughtUp(hasTimedOut))) {
       cancelWait();
       openListener.run();
       return;
@@ -93,6 +93,12 @@ final class CatchUpGate {
                 checkProgress();
               });
     }
+  }
+
+  private boolean isCaughtUp(boolean hasTimedOut) {
+    CatchUpSample sample = context.dataflow().sampleCatchUp();
+    return sample.lagMillis() < config.catchUpLag().toMillis()
+        && (sample.isReplayed() || hasTimedOut);
   }
 
   private boolean hasTimedOutSince(long startNanos) {

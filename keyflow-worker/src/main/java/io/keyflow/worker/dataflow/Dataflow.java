@@ -17,6 +17,7 @@ import io.keyflow.state.DetachedKeyGroup;
 import io.keyflow.worker.backup.Backups;
 import io.keyflow.worker.backup.LogParts;
 import io.keyflow.worker.shuffle.SavePlan;
+import io.keyflow.worker.task.keyed.ReplayTracker;
 import java.time.Duration;
 import java.util.List;
 import java.util.function.Consumer;
@@ -129,9 +130,15 @@ public interface Dataflow extends AutoCloseable {
 
   /**
    * Returns a time such that one keyed task's state reflects all input that existed then. Any
-   * thread may call this once the attempt has caught up.
+   * thread may call this once that task has rolled back.
    */
   long getReadUpToNanos(int stageIndex, int taskIndex);
+
+  /** See {@link ReplayTracker#hasRolledBack}. Any thread may call this. */
+  boolean hasRolledBack(int stageIndex, int taskIndex, long attempt);
+
+  /** See {@link ReplayTracker#getUnchangedReadUpToNanos}. Any thread may call this. */
+  long getUnchangedReadUpToNanos(int stageIndex, int taskIndex);
 
   /** Returns what the tasks are waiting for and retry by themselves. */
   List<WaitCondition> getWaitConditions(boolean isCatchingUp);

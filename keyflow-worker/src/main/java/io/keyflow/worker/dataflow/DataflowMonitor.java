@@ -75,6 +75,7 @@ final class DataflowMonitor {
             .orElse(Long.MAX_VALUE);
     return new CatchUpSample(
         Math.min(getLagMillis(), barrierLagMillis),
+        isReplayed(),
         tasks.listSourceTasks().stream()
             .mapToLong(task -> task.getStatus().getBacklogReadNanos())
             .max()
@@ -144,6 +145,15 @@ final class DataflowMonitor {
         .setHeld(HeldEventCollector.sumStatistics(tasks))
         .addAllUnreachableIncarnations(exchange.getUnreachableIncarnations())
         .build();
+  }
+
+  private boolean isReplayed() {
+    for (KeyedTask<?> task : tasks.listKeyedTasks()) {
+      if (!task.getReplayTracker().isFinished()) {
+        return false;
+      }
+    }
+    return true;
   }
 
   private static long limitToKnownTime(long timeNanos, long limitNanos) {

@@ -331,6 +331,21 @@ public final class TaskGraph implements Dataflow {
   }
 
   @Override
+  public boolean hasRolledBack(int stageIndex, int taskIndex, long attempt) {
+    return tasks.stages().get(stageIndex).get(taskIndex).getReplayTracker().hasRolledBack(attempt);
+  }
+
+  @Override
+  public long getUnchangedReadUpToNanos(int stageIndex, int taskIndex) {
+    return tasks
+        .stages()
+        .get(stageIndex)
+        .get(taskIndex)
+        .getReplayTracker()
+        .getUnchangedReadUpToNanos();
+  }
+
+  @Override
   public List<WaitCondition> getWaitConditions(boolean isCatchingUp) {
     return monitor.getWaitConditions(current, epoch, isCatchingUp);
   }

@@ -33,6 +33,9 @@ final class LeasedStateReader implements BackendReader {
     }
   }
 
+  /** An unchanged key that is staler than this waits for the catch-up, as all others do (R4). */
+  private static final long MAX_UNCHANGED_LAG_MILLIS = 1000;
+
   private final ServingState serving;
   private final Dataflow dataflow;
   private final ViewPrefetcher prefetcher = new ViewPrefetcher();
@@ -72,6 +75,17 @@ final class LeasedStateReader implements BackendReader {
   }
 
   @Override
+  public KeyWait getKeyWait(int viewIndex, int keyGroup, byte[] key, int keyLength) {
+    Ownership ownership = serving.getOwnership();
+    ViewRoute route = routesByView.get(viewIndex);
+    if (!serving.isStillServing(ownership.attempt(), keyGroup)
+        || !hasRolledBack(ownership, route, keyGroup)) {
+      return KeyWait.KEY_GROUP;
+    }
+    return isUnchangedAndFresh(route, keyGroup, key, keyLength) ? KeyWait.NONE : KeyWait.REPLAY;
+  }
+
+  @Override
   public Runnable watchKey(int viewIndex, int keyGroup, byte[] key, Runnable listener) {
     return routesByView.get(viewIndex).getReader(keyGroup).watchKey(keyGroup, key, listener);
   }
@@ -102,12 +116,18 @@ final class LeasedStateReader implements BackendReader {
   private boolean readIfOwner(
       ViewRoute route, int keyGroup, byte[] key, int keyLength, long cursor, ReadResult result) {
     Ownership ownership = serving.getOwnership();
-    if (!ownership.keyGroups().get(keyGroup)) {
+    if (!ownership.keyGroups().get(keyGroup)
+        || !(ownership.isCaughtUp()
+            || (hasRolledBack(ownership, route, keyGroup)
+                && isUnchangedAndFresh(route, keyGroup, key, keyLength)))) {
       return false;
     }
     ViewReader reader = route.getReader(keyGroup);
     // Read before the value, which therefore reflects at least this input (Q3).
-    long readUpToNanos = dataflow.getReadUpToNanos(route.stageIndex, route.getTaskIndex(keyGroup));
+    long readUpToNanos =
+        ownership.isCaughtUp()
+            ? dataflow.getReadUpToNanos(route.stageIndex, route.getTaskIndex(keyGroup))
+            : getUnchangedReadUpToNanos(route, keyGroup);
     ViewReader.Result outcome;
     try {
       outcome = reader.readPage(route.indexInStage, keyGroup, key, keyLength, cursor);
@@ -140,5 +160,23 @@ final class LeasedStateReader implements BackendReader {
     result.setTableLookup(reader.hasTableLookup());
     VarHandle.acquireFence(); // Orders the reads of the value before the check.
     return serving.isStillServing(ownership.attempt(), keyGroup);
+  }
+
+  private boolean hasRolledBack(Ownership ownership, ViewRoute route, int keyGroup) {
+    return dataflow.hasRolledBack(
+        route.stageIndex, route.getTaskIndex(keyGroup), ownership.attempt());
+  }
+
+  private boolean isUnchangedAndFresh(ViewRoute route, int keyGroup, byte[] key, int keyLength) {
+    return !route.getReader(keyGroup).isRolledBack(keyGroup, key, keyLength)
+        && serving.computeLagMillis(getUnchangedReadUpToNanos(route, keyGroup))
+            < MAX_UNCHANGED_LAG_MILLIS;
+  }
+
+  private long getUnchangedReadUpToNanos(ViewRoute route, int keyGroup) {
+    int taskIndex = route.getTaskIndex(keyGroup);
+    return Math.max(
+        dataflow.getUnchangedReadUpToNanos(route.stageIndex, taskIndex),
+        dataflow.getReadUpToNanos(route.stageIndex, taskIndex));
   }
 }

@@ -22,10 +22,14 @@ import org.jspecify.annotations.Nullable;
  * <p>Thread ownership: only the control thread changes it; any thread may call the getters.
  */
 public final class ServingState {
-  /** The key groups that hold caught-up state of {@code attempt}. The set is never modified. */
-  record Ownership(long attempt, BitSet keyGroups) {}
+  /**
+   * The key groups for which this worker answers in {@code attempt}. The set is never modified.
+   *
+   * @param isCaughtUp false restricts the answers to the keys that no rollback has changed (R4)
+   */
+  record Ownership(long attempt, BitSet keyGroups, boolean isCaughtUp) {}
 
-  private static final Ownership NOT_SERVING = new Ownership(-1, new BitSet());
+  private static final Ownership NOT_SERVING = new Ownership(-1, new BitSet(), false);
 
   private final Clock clock;
   private final OwnershipLease lease;
@@ -61,8 +65,21 @@ public final class ServingState {
    * catch-up (R2).
    */
   public void startServing(long attempt, BitSet keyGroups) {
-    ownership = new Ownership(attempt, (BitSet) keyGroups.clone());
+    ownership = new Ownership(attempt, (BitSet) keyGroups.clone(), true);
     statusListener.run();
+  }
+
+  /** Like {@link #startServing}, before the catch-up and only for unchanged keys (R4). */
+  public void startServingUnchangedKeys(long attempt, BitSet keyGroups) {
+    ownership = new Ownership(attempt, (BitSet) keyGroups.clone(), false);
+    onMoreKeysAvailable();
+  }
+
+  /** Resumes the waiting queries after a task has rolled back or finished its replay. */
+  public void onMoreKeysAvailable() {
+    if (isAnswering() && !ownership.isCaughtUp) {
+      statusListener.run();
+    }
   }
 
   /** Refuses all queries, including those in progress. Call it before any state rolls back (L4). */
@@ -94,9 +111,9 @@ public final class ServingState {
 
   /** Extends the lease; see {@link OwnershipLease#applyGrant}. */
   public void applyLeaseGrant(LeaseGrant grant) {
-    boolean wasReady = isReady();
+    boolean wasAnswering = isAnswering();
     lease.applyGrant(grant);
-    if (!wasReady && isReady()) {
+    if (!wasAnswering && isAnswering()) {
       statusListener.run();
     }
   }
@@ -177,7 +194,14 @@ public final class ServingState {
         grantRequester);
   }
 
+  /** Returns whether this worker answers for all of its keys. */
   public boolean isReady() {
+    Ownership current = ownership;
+    return current.isCaughtUp && lease.isHeld(current.attempt);
+  }
+
+  /** Returns whether this worker answers at least for its unchanged keys. */
+  boolean isAnswering() {
     return lease.isHeld(ownership.attempt);
   }
 

@@ -68,6 +68,11 @@ public final class WorkerQueryBackend implements QueryBackend {
   }
 
   @Override
+  public boolean isAnswering() {
+    return serving.isAnswering();
+  }
+
+  @Override
   public List<Endpoint> getJoiningWorkers() {
     return serving.getJoiningWorkers();
   }

@@ -131,16 +131,18 @@ public final class ChannelWriter {
     channel.wakeUpReader();
   }
 
-  /** Sends the catch-up marker at once, and a watermark or a later time with the next flush. */
+  /** Sends a marker at once, and a watermark or a later time with the next flush. */
   public void writeProgress(Progress newProgress) {
-    boolean isCatchUpMarker = newProgress.isCaughtUp() != progress.isCaughtUp();
+    boolean isMarker =
+        newProgress.isCaughtUp() != progress.isCaughtUp()
+            || newProgress.isReplayed() != progress.isReplayed();
     isProgressPending =
-        isCatchUpMarker
+        isMarker
             || !newProgress.eventTime().equals(sentProgress.eventTime())
             || newProgress.differsInTimeBy(sentProgress, timeStepNanos);
     isProgressUrgent = newProgress.differsInTimeBy(sentProgress, URGENT_TIME_STEP_NANOS);
     progress = newProgress;
-    if (isCatchUpMarker) {
+    if (isMarker) {
       sendPendingElements();
       channel.wakeUpReader();
     }

@@ -50,6 +50,7 @@ final class PeerClock {
     return new Progress(
             progress.eventTime(),
             progress.isCaughtUp(),
+            progress.isReplayed(),
             timeNanos - stoppedNanos,
             progress.dueMillis())
         .shiftClock(offsetNanos);

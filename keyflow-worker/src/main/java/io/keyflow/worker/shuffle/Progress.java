@@ -8,13 +8,16 @@ import static java.util.concurrent.TimeUnit.NANOSECONDS;
  *
  * @param isCaughtUp the catch-up marker: the records up to the greatest logged positions precede it
  *     (R2). Never reverts within an epoch
+ * @param isReplayed the replay marker: every record and every timer's output that an earlier epoch
+ *     can have sent precedes it (R4). It implies the catch-up marker, and never reverts either
  * @param readUpToNanos all input that existed at this time, on this worker's monotonic clock,
  *     precedes the element (Q3). Possibly {@link #UNKNOWN_TIME} or {@link #NO_INPUT}
  * @param dueMillis the cluster time up to which processing-time timers may fire while a task is
  *     behind (T1). It is like {@code readUpToNanos}, but requires a confirmation in this epoch,
  *     covers the timers of earlier stages, and omits what has stalled
  */
-public record Progress(Watermark eventTime, boolean isCaughtUp, long readUpToNanos, long dueMillis)
+public record Progress(
+    Watermark eventTime, boolean isCaughtUp, boolean isReplayed, long readUpToNanos, long dueMillis)
     implements StreamElement {
   /** Some task upstream has not reported in this epoch. */
   public static final long UNKNOWN_TIME = Long.MIN_VALUE;
@@ -24,11 +27,11 @@ public record Progress(Watermark eventTime, boolean isCaughtUp, long readUpToNan
 
   /** What a receiver assumes at the start of an epoch. */
   public static final Progress INITIAL =
-      new Progress(new Watermark(Long.MIN_VALUE, false), false, UNKNOWN_TIME, UNKNOWN_TIME);
+      new Progress(new Watermark(Long.MIN_VALUE, false), false, false, UNKNOWN_TIME, UNKNOWN_TIME);
 
-  /** Creates the progress of a task that delays no timer. */
+  /** Creates the progress of a task that delays no timer, and sends both markers together. */
   public Progress(Watermark eventTime, boolean isCaughtUp, long readUpToNanos) {
-    this(eventTime, isCaughtUp, readUpToNanos, NO_INPUT);
+    this(eventTime, isCaughtUp, isCaughtUp, readUpToNanos, NO_INPUT);
   }
 
   /** Returns the age of a known {@link #readUpToNanos}. */
@@ -40,6 +43,7 @@ public record Progress(Watermark eventTime, boolean isCaughtUp, long readUpToNan
     return new Progress(
         eventTime.mergeWith(other.eventTime),
         isCaughtUp && other.isCaughtUp,
+        isReplayed && other.isReplayed,
         Math.min(readUpToNanos, other.readUpToNanos),
         Math.min(dueMillis, other.dueMillis));
   }
@@ -50,6 +54,7 @@ public record Progress(Watermark eventTime, boolean isCaughtUp, long readUpToNan
     return new Progress(
         eventTime.shiftClock(offsetNanos),
         isCaughtUp,
+        isReplayed,
         readUpToNanos + (hasTime ? offsetNanos : 0),
         dueMillis);
   }

@@ -27,7 +27,7 @@ import java.util.List;
  *           | 5 tableVersions:protobuf
  * credit    = channel:u16 limit:i64 pauseRequest:u8
  * element   = 1 size:i32 records | 2 checkpoint:i64 base:i64 sourceTime:i64 jobTime:i64
- *           | 3 watermark caughtUp:u8 readUpTo:i64 due:i64
+ *           | 3 watermark caughtUp:u8 replayed:u8 readUpTo:i64 due:i64
  * watermark = millis:i64 idle:u8 idleReadUpTo:i64 timerLimit:i64 firstJump:i64
  *             event:i64
  * </pre>
@@ -149,6 +149,7 @@ final class ShuffleCodec {
         encodeWatermark(progress.eventTime(), frame.writeByte(PROGRESS));
         frame
             .writeBoolean(progress.isCaughtUp())
+            .writeBoolean(progress.isReplayed())
             .writeLong(progress.readUpToNanos())
             .writeLong(progress.dueMillis());
       }
@@ -170,7 +171,11 @@ final class ShuffleCodec {
               frame.readLong());
       case PROGRESS ->
           new Progress(
-              decodeWatermark(frame), frame.readBoolean(), frame.readLong(), frame.readLong());
+              decodeWatermark(frame),
+              frame.readBoolean(),
+              frame.readBoolean(),
+              frame.readLong(),
+              frame.readLong());
       default -> throw new IOException("Unknown shuffle element type " + type);
     };
   }

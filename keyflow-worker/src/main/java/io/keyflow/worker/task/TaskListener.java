@@ -17,7 +17,7 @@ public interface TaskListener {
   /** A task of either kind has passed the catch-up marker (R2). */
   void onCaughtUp();
 
-  /** A keyed task's lag has dropped sharply, as it does at the end of a replay. */
+  /** A keyed task has finished its replay (R4), or its lag has dropped sharply. */
   void onLagDropped();
 
   void onSnapshot(TaskSnapshot snapshot);

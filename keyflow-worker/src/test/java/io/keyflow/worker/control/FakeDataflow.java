@@ -47,6 +47,10 @@ final class FakeDataflow implements Dataflow {
   boolean isWarmingUp;
   long lagMillis = 5;
   long readUpToNanos;
+  long unchangedReadUpToNanos = Long.MIN_VALUE;
+  boolean hasRolledBack;
+  boolean isKeyRolledBack;
+  boolean isReplayed = true;
   int detachedKeyGroupCount;
   ViewReader.Result readResult = ViewReader.Result.FOUND;
   Runnable duringRead = () -> {};
@@ -104,6 +108,11 @@ final class FakeDataflow implements Dataflow {
   public ViewReader createViewReader(int stageIndex, int taskIndex) {
     return new ViewReader() {
       @Override
+      public boolean isRolledBack(int keyGroup, byte[] key, int keyLength) {
+        return isKeyRolledBack;
+      }
+
+      @Override
       public boolean isWaitingForWriter() {
         return false;
       }
@@ -150,6 +159,16 @@ final class FakeDataflow implements Dataflow {
 
   @Override
   public void completeCheckpoint(CheckpointId checkpointId) {}
+
+  @Override
+  public boolean hasRolledBack(int stageIndex, int taskIndex, long attempt) {
+    return hasRolledBack;
+  }
+
+  @Override
+  public long getUnchangedReadUpToNanos(int stageIndex, int taskIndex) {
+    return unchangedReadUpToNanos;
+  }
 
   @Override
   public void completeSnapshot(CheckpointId checkpointId) {}
@@ -213,7 +232,7 @@ final class FakeDataflow implements Dataflow {
 
   @Override
   public CatchUpSample sampleCatchUp() {
-    return new CatchUpSample(lagMillis, 0);
+    return new CatchUpSample(lagMillis, isReplayed, 0);
   }
 
   @Override

@@ -12,10 +12,13 @@ import io.keyflow.protocol.control.WorkerMessage;
 import io.keyflow.protocol.control.WorkerPhase;
 import io.keyflow.protocol.id.AttemptId;
 import io.keyflow.query.backend.BackendReader;
+import io.keyflow.query.backend.BackendReader.KeyWait;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class QueryFencingTest {
   private final WorkerFixture worker = new WorkerFixture();
@@ -44,6 +47,79 @@ class QueryFencingTest {
     assertThat(worker.statusChangeCount).isGreaterThan(statusChangeCount);
     assertThat(reader.isArriving(0)).isFalse();
     assertThat(worker.answersQuery(0)).isFalse();
+  }
+
+  /** R4. */
+  @Test
+  void answersAnUnchangedKeyWithItsLeaseAndItsEarlierLag() {
+    BackendReader reader = startRecoveryFromBackups();
+    setUnchangedLag(Duration.ofMillis(400));
+    worker.dataflow.hasRolledBack = true;
+    assertThat(getKeyWait(reader)).as("without a lease").isEqualTo(KeyWait.KEY_GROUP);
+    assertThat(worker.answersQuery(0)).isFalse();
+    int statusChangeCount = worker.statusChangeCount;
+
+    worker.grantLease(worker.getLastLeaseRequest());
+
+    assertThat(worker.statusChangeCount).isGreaterThan(statusChangeCount);
+    assertThat(getKeyWait(reader)).isEqualTo(KeyWait.NONE);
+    assertThat(worker.answersQuery(0)).isTrue();
+    assertThat(worker.readResult.getAttempt()).isEqualTo(2);
+    assertThat(worker.readResult.getLagMillis()).isEqualTo(400);
+    assertThat(worker.controller.getQueryBackend().isReady()).isFalse();
+  }
+
+  /** R4. */
+  @Test
+  void answersNoKeyEarlyBeforeItsRollbackOrIfItIsChangedOrStale() {
+    BackendReader reader = startRecoveryFromBackups();
+    worker.grantLease(worker.getLastLeaseRequest());
+    setUnchangedLag(Duration.ofMillis(999));
+    assertThat(getKeyWait(reader)).isEqualTo(KeyWait.KEY_GROUP);
+    assertThat(worker.answersQuery(0)).isFalse();
+
+    worker.dataflow.hasRolledBack = true;
+    assertThat(worker.answersQuery(0)).isTrue();
+    worker.dataflow.isKeyRolledBack = true;
+    assertThat(getKeyWait(reader)).isEqualTo(KeyWait.REPLAY);
+    assertThat(worker.answersQuery(0)).isFalse();
+
+    worker.dataflow.isKeyRolledBack = false;
+    setUnchangedLag(Duration.ofSeconds(1));
+    assertThat(worker.answersQuery(0)).isFalse();
+  }
+
+  /** R2 and R4. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void answersNoKeyEarlyInAFallbackOrBeforeItsCatchUpOffsets(boolean isFromBackups) {
+    worker.startServing(1);
+    var plan = worker.createPlan(2, 0, 0);
+    if (isFromBackups) {
+      plan.getAttemptPlanBuilder()
+          .setHasCatchUpOffsets(true)
+          .getReplicatedRestoreBuilder()
+          .setCheckpointId(1);
+    }
+    worker.sendFromLeader(plan);
+    worker.grantLease(worker.getLastLeaseRequest());
+    worker.dataflow.hasRolledBack = true;
+    setUnchangedLag(Duration.ZERO);
+
+    assertThat(worker.answersQuery(0)).isFalse();
+  }
+
+  /** R4. */
+  @Test
+  void answersChangedKeysOnlyAfterTheirDueTimers() {
+    worker.dataflow.isReplayed = false;
+    worker.startServing(1);
+    assertThat(worker.answersQuery(0)).isFalse();
+
+    worker.dataflow.isReplayed = true;
+    worker.getListener().onLagDropped(new AttemptId(1));
+
+    assertThat(worker.answersQuery(0)).isTrue();
   }
 
   @Test
@@ -306,6 +382,16 @@ class QueryFencingTest {
 
     assertThat(worker.controller.getTermination()).isCompleted();
     assertThat(worker.answersQuery(0)).isFalse();
+  }
+
+  private void setUnchangedLag(Duration lag) {
+    worker.dataflow.readUpToNanos = Long.MIN_VALUE;
+    worker.dataflow.unchangedReadUpToNanos =
+        worker.environment.getClock().getElapsedNanos() - lag.toNanos();
+  }
+
+  private static KeyWait getKeyWait(BackendReader reader) {
+    return reader.getKeyWait(0, 0, new byte[1], 1);
   }
 
   private BackendReader startRecoveryFromBackups() {

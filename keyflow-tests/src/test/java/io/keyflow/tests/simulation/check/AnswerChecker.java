@@ -51,6 +51,7 @@ public final class AnswerChecker {
   private final NavigableMap<Long, OwnershipChecker> owners = new TreeMap<>();
   private final Map<List<String>, Answer> latestAnswers = new HashMap<>();
   private final SourceConfig config;
+  private final RollbackChecker rollbacks;
   private final Map<Integer, Long> checkpointedOffsets = new HashMap<>();
 
   private boolean hasWallClockJumped;
@@ -66,7 +67,7 @@ public final class AnswerChecker {
 
   public AnswerChecker(EventQueue events, InputProducer producer, SourceConfig config) {
     this.config = config;
-
+    rollbacks = new RollbackChecker(events);
     this.events = events;
     this.producer = producer;
     producer
@@ -81,6 +82,11 @@ public final class AnswerChecker {
 
   public long getAnswerCount() {
     return answerCount;
+  }
+
+  /** Returns the number of answers from workers that had not caught up (R4). */
+  public long getEarlyAnswerCount() {
+    return rollbacks.getEarlyAnswerCount();
   }
 
   /**
@@ -134,6 +140,7 @@ public final class AnswerChecker {
         history.inheritInputTimes(attempts.lastEntry().getValue());
       }
       attempts.put(attempt.getNumber(), history);
+      rollbacks.recordAttemptStart(attempt.getNumber());
     }
     attempts
         .lastEntry()
@@ -193,6 +200,21 @@ public final class AnswerChecker {
     events.checkInvariant(
         answer.totals().count() < maximum.count() || answer.totals().hasSameEvents(maximum),
         () -> "P3: %s repeats input, expected at most %s".formatted(answer, maximum));
+  }
+
+  /**
+   * Follows {@link #checkAnswer}. {@code isCaughtUp} is whether the worker answers for all keys.
+   */
+  public void checkRollback(long incarnation, Answer answer, boolean isCaughtUp) {
+    AttemptHistory attempt = getActivatedAttempt();
+    Totals mayBeHeld =
+        sumEvents(
+            answer,
+            event ->
+                attempt.mayHoldRecord(event)
+                    || (!answer.stage().equals(CountingJob.KEY_STAGE)
+                        && attempt.mayHoldKey(CountingJob.KEY_STAGE, event.key())));
+    rollbacks.checkAnswer(incarnation, answer, isCaughtUp, mayBeHeld.count() > 0);
   }
 
   /**

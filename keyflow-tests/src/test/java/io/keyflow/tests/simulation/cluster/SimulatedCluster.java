@@ -98,6 +98,11 @@ public final class SimulatedCluster implements AutoCloseable {
             events.schedule(
                 Duration.ZERO, () -> IntStream.range(0, 2).forEach(_ -> probeAllKeys()));
           }
+          // Nor would they meet most of the answers that precede the end of a replay (R4).
+          if ((type.equals("attempt_restored") || type.equals("attempt_caught_up"))
+              && workers.size() <= MAX_FULLY_PROBED_WORKER_COUNT) {
+            events.schedule(Duration.ZERO, this::probeAllKeys);
+          }
         });
     sections.cluster().coordinators().forEach(address -> startCoordinator(address.host()));
     IntStream.range(0, spec.workerCount()).forEach(this::startWorker);

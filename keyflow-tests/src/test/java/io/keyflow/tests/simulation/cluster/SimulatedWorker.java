@@ -303,20 +303,25 @@ public final class SimulatedWorker {
         && result.getAttempt() < cluster.getAnswerChecker().getActivatedAttemptNumber()) {
       return Optional.of(result);
     }
+    var answer =
+        new AnswerChecker.Answer(
+            view,
+            key,
+            result.getAttempt(),
+            result.getVersion(),
+            result.getLagMillis(),
+            Totals.parseJson(result.getJson(), 0, result.getJsonLength()));
     cluster
         .getAnswerChecker()
         .checkAnswer(
             incarnation,
             start,
-            new AnswerChecker.Answer(
-                view,
-                key,
-                result.getAttempt(),
-                result.getVersion(),
-                result.getLagMillis(),
-                Totals.parseJson(result.getJson(), 0, result.getJsonLength())),
+            answer,
             // To a client, a stop that ends after it has sent its query is a delay of the reply.
             sendMillis < clockStopEndMillis ? sendMillis : cluster.getEvents().getWallMillis());
+    cluster
+        .getAnswerChecker()
+        .checkRollback(incarnation, answer, controller.getQueryBackend().isReady());
     return Optional.of(result);
   }
 

@@ -64,11 +64,13 @@ final class KeyedEpoch<O> {
   private final WatermarkGate watermarkGate;
   private final TimerDriver timerDriver;
   private final TimerWaits timerWaits;
+  private final ReplayTracker replayTracker;
   private Watermark inputWatermark = Progress.INITIAL.eventTime();
   private boolean isOutputIdle;
   private long readUpToNanos = Progress.UNKNOWN_TIME;
   private boolean isProgressPending = true;
   private boolean isInputCaughtUp;
+  private boolean isInputReplayed;
   private boolean isCaughtUp;
   private boolean hasOverrunMemory;
 
@@ -96,6 +98,8 @@ final class KeyedEpoch<O> {
     watermarkGate = schedules.watermarkGate();
     timerGate = new TimerGate(definition.maxTimerDelay());
     clocks = new StageClocks(definition, operator, plan, timerGate);
+    replayTracker = task.getReplayTracker();
+    replayTracker.startEpoch(clocks.getProcessingMillis());
     if (epoch.isRecovery()) {
       heldEvents.retryExceptions();
     }
@@ -340,10 +344,18 @@ final class KeyedEpoch<O> {
     clocks.advanceEventTime(watermarkGate.admitWatermark(inputWatermark, clock.getElapsedNanos()));
     statistics.setWatermarkMillis(clocks.getEventTimeMillis());
     timerGate.advanceInput(progress.dueMillis(), clocks.getProcessingMillis());
+    if (progress.isReplayed() && !isInputReplayed) {
+      isInputReplayed = true;
+      replayTracker.recordMarker(clocks.getEventTimeMillis());
+    }
   }
 
   private void forwardProgress(boolean areTimersPaused) {
     boolean hasCaughtUp = isInputCaughtUp && !heldEvents.hasDeferredKeys();
+    if (hasCaughtUp && replayTracker.tryFinishReplay()) {
+      isProgressPending = true;
+      epoch.listener().onLagDropped();
+    }
     long watermarkMillis = getOutputWatermarkMillis();
     // Tasks resume one by one. The next stage's WatermarkGate waits for those that still seem idle.
     boolean isIdle =
@@ -384,6 +396,7 @@ final class KeyedEpoch<O> {
                 Watermark.NO_FIRST_JUMP,
                 Math.min(watermarkMillis, inputWatermark.eventMillis())),
             hasCaughtUp,
+            replayTracker.isFinished(),
             heldEventDriver.limitReadUpToNanos(readUpToNanos),
             dueMillis));
     if (hasCaughtUp && !isCaughtUp) {

@@ -59,6 +59,7 @@ public final class KeyedTask<O> extends MailboxTask implements HeldEventHandler 
   private final Definition<O> definition;
   private final KeyedOperator operator;
   private final BackupCapture backupCapture;
+  private final ReplayTracker replayTracker;
   private final KeyedTaskStatistics statistics = new KeyedTaskStatistics();
   private final BitSet missingKeyGroups = new BitSet();
 
@@ -81,6 +82,7 @@ public final class KeyedTask<O> extends MailboxTask implements HeldEventHandler 
             .operators()
             .createOperator(output, getCallGuard(), definition.failures().jobFingerprint());
     backupCapture = new BackupCapture(definition, operator);
+    replayTracker = new ReplayTracker(operator);
   }
 
   public Definition<O> getDefinition() {
@@ -89,6 +91,10 @@ public final class KeyedTask<O> extends MailboxTask implements HeldEventHandler 
 
   public KeyedTaskStatistics getStatistics() {
     return statistics;
+  }
+
+  public ReplayTracker getReplayTracker() {
+    return replayTracker;
   }
 
   /** Returns the schedules of {@code attempt}, and discards any others. */
@@ -139,6 +145,7 @@ public final class KeyedTask<O> extends MailboxTask implements HeldEventHandler 
           current = null;
           plan = null;
           schedules = null;
+          replayTracker.clear();
           statistics.resetReadUpTo();
           discardHandoff();
         });
@@ -312,6 +319,12 @@ public final class KeyedTask<O> extends MailboxTask implements HeldEventHandler 
   }
 
   private void rollBack(KeyedTaskPlan newPlan) {
+    AttemptId previousAttempt = plan == null ? AttemptId.NONE : plan.epoch().attempt();
+    if (plan != null) {
+      replayTracker.recordUndoneProgress(
+          Math.min(statistics.getReadUpToNanos(), definition.clock().getElapsedNanos()),
+          statistics.getWatermarkMillis());
+    }
     statistics.resetReadUpTo();
     limitRestoredReadUpTo(newPlan.epoch().readUpToMillisByStage());
     discardHandoff();
@@ -324,6 +337,8 @@ public final class KeyedTask<O> extends MailboxTask implements HeldEventHandler 
     newPlan.keyGroups().stream()
         .filter(keyGroup -> !operator.hasKeyGroup(keyGroup))
         .forEach(missingKeyGroups::set);
+    definition.tables().requireCommittedRows(); // For the views of unchanged keys (K9).
+    replayTracker.finishRollback(previousAttempt, newPlan.epoch().attempt());
     newPlan
         .epoch()
         .listener()

@@ -512,6 +512,7 @@ final class SourceEpoch<T> {
     if (!isBacklogRead && catchUp.isConfirmed()) {
       isBacklogRead = true;
       status.setBacklogReadNanos(clock.getElapsedNanos());
+      eventTime = computeEventTime(); // The replay ends only with its event-time timers.
     }
     status.setEventTimeWaitCause(
         checksSplitList ? task.getUnassignedSplits().findWaitCause() : null);
@@ -523,6 +524,7 @@ final class SourceEpoch<T> {
                 ? eventTime.mergeWith(task.getUnassignedSplits().pollWatermark(epoch.splits()))
                 : eventTime,
             isCaughtUp,
+            isCaughtUp && isBacklogRead,
             lag.readUpToNanos(),
             catchUp.computeDueMillis()));
     lastProgressNanos = clock.getElapsedNanos();

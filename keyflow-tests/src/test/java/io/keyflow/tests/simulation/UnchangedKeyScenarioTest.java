@@ -1,0 +1,69 @@
+package io.keyflow.tests.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.keyflow.tests.simulation.fault.FaultInjector;
+import java.time.Duration;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** R4. The cluster's {@code RollbackChecker} compares each answer with all earlier ones. */
+class UnchangedKeyScenarioTest extends SimulationScenario {
+  @Test
+  void answersOnlyUnchangedKeysWhileASplitCannotBeReplayed() {
+    startCluster(4);
+    probeKeysContinually();
+    cluster.addCoordinatorEventListener(
+        (type, _) -> {
+          if (type.equals("attempt_previewed")) {
+            listSplits().forEach(cluster.getSource()::stallSplit);
+          }
+        });
+
+    new FaultInjector(cluster).loseMachine(0, PERMANENT);
+    driver.waitUntil(() -> "an early answer", () -> getEarlyAnswerCount() > 0);
+
+    assertThat(getAttempt()).isEqualTo(2);
+    assertThat(cluster.getMembers()).noneMatch(worker -> worker.isServing());
+    assertThat(cluster.probeAllKeys()).as("promoted and changed keys").isFalse();
+    listSplits().forEach(cluster.getSource()::resumeSplit);
+    driver.verifyFinalState();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 30, 300})
+  void keepsChangedKeysWaitingAcrossAFurtherAttempt(int delayMillis) {
+    startCluster(5, 5, Map.of());
+    probeKeysContinually();
+    cluster.getProducer().raiseRate();
+    events.runFor(Duration.ofMillis(730));
+    cluster.getProducer().finishInput();
+    listSplits().forEach(cluster.getSource()::stallSplit);
+
+    getWorker(0).getProcess().killProcess();
+    driver.waitUntil(() -> "the second attempt", () -> getAttempt() == 2);
+    events.runFor(Duration.ofMillis(delayMillis));
+    getWorker(1).getProcess().killProcess();
+    runForSeconds(2);
+
+    assertThat(getAttempt()).isEqualTo(3);
+    assertThat(getEarlyAnswerCount()).isPositive();
+    listSplits().forEach(cluster.getSource()::resumeSplit);
+    driver.verifyFinalState();
+  }
+
+  private void probeKeysContinually() {
+    events.scheduleRepeatedly(() -> Duration.ofMillis(10), cluster::probeAllKeys);
+  }
+
+  private IntStream listSplits() {
+    return IntStream.range(0, cluster.getSource().getSplitCount());
+  }
+
+  private long getEarlyAnswerCount() {
+    return cluster.getAnswerChecker().getEarlyAnswerCount();
+  }
+}

@@ -1,0 +1,106 @@
+package io.keyflow.worker.task.keyed;
+
+import io.keyflow.operators.KeyedOperator;
+import io.keyflow.protocol.id.AttemptId;
+import io.keyflow.worker.shuffle.Progress;
+
+/**
+ * Follows whether one keyed task has repeated what its rollbacks have undone, and what the previous
+ * owners of its key groups have done (R4). Until then only its other keys may be answered.
+ *
+ * <p>Thread ownership: the task's thread. Any thread may call the public methods.
+ */
+public final class ReplayTracker {
+  private final KeyedOperator operator;
+
+  private volatile long rolledBackAttempt = AttemptId.NONE.value();
+  private volatile long unchangedReadUpToNanos = Progress.UNKNOWN_TIME;
+  private volatile boolean isFinished;
+
+  private boolean hasMarker;
+
+  // Timers up to these times may have fired in an earlier epoch.
+  private long maxProcessingMillis;
+  private long maxWatermarkMillis = Long.MIN_VALUE;
+
+  ReplayTracker(KeyedOperator operator) {
+    this.operator = operator;
+  }
+
+  /** Returns whether the task's store knows which keys the start of {@code attempt} has changed. */
+  public boolean hasRolledBack(long attempt) {
+    return rolledBackAttempt == attempt;
+  }
+
+  /**
+   * Returns the {@link Progress#readUpToNanos} that the keys had before the rollbacks. It holds for
+   * a key that was found not to be rolled back before this call.
+   */
+  public long getUnchangedReadUpToNanos() {
+    return unchangedReadUpToNanos;
+  }
+
+  /** Returns whether the replay of the task's latest epoch has ended. */
+  public boolean isFinished() {
+    return isFinished;
+  }
+
+  /** Records how far the task has got in the attempt that it is about to roll back. */
+  void recordUndoneProgress(long readUpToNanos, long watermarkMillis) {
+    isFinished = false;
+    unchangedReadUpToNanos = Math.max(unchangedReadUpToNanos, readUpToNanos);
+    includeWatermark(watermarkMillis);
+  }
+
+  /**
+   * Lets readers use the keys that the rollback has not changed.
+   *
+   * @param previous the task's previous attempt. In an attempt between the two, another worker may
+   *     have answered for its key groups
+   */
+  void finishRollback(AttemptId previous, AttemptId attempt) {
+    if (attempt.value() != previous.value() + 1) {
+      operator.markAllKeysRolledBack();
+    }
+    rolledBackAttempt = attempt.value();
+  }
+
+  void startEpoch(long processingMillis) {
+    isFinished = false;
+    hasMarker = false;
+    maxProcessingMillis = processingMillis;
+  }
+
+  /**
+   * Records the input's replay marker, at which the stage's event time is {@code watermarkMillis}.
+   */
+  void recordMarker(long watermarkMillis) {
+    hasMarker = true;
+    includeWatermark(watermarkMillis);
+  }
+
+  /** Ends the replay if it has its marker and no due timer remains. Returns true only that once. */
+  boolean tryFinishReplay() {
+    if (isFinished
+        || !hasMarker
+        || operator.getNextProcessingTimerMillis() <= maxProcessingMillis
+        || operator.getNextEventTimerMillis() <= maxWatermarkMillis) {
+      return false;
+    }
+    clear();
+    isFinished = true;
+    return true;
+  }
+
+  /** Forgets the rollbacks so far. */
+  void clear() {
+    unchangedReadUpToNanos = Progress.UNKNOWN_TIME; // First: it does not hold for the other keys.
+    maxWatermarkMillis = Long.MIN_VALUE;
+    operator.finishReplay();
+  }
+
+  /** {@code Long.MAX_VALUE} stands for no timer. */
+  private void includeWatermark(long watermarkMillis) {
+    maxWatermarkMillis = Math.clamp(watermarkMillis, maxWatermarkMillis, Long.MAX_VALUE - 1);
+  }
+}
