@@ -2,7 +2,7 @@ package io.keyflow.coordinator;
 
 import io.keyflow.api.connector.AccessProbe;
 import io.keyflow.coordinator.config.CoordinatorConfig;
-import io.keyflow.coordinator.config.JobDeployment;
+import io.keyflow.coordinator.config.LoadedJobs;
 import io.keyflow.coordinator.control.ControlServer;
 import io.keyflow.coordinator.health.ControlThreadMonitor;
 import io.keyflow.coordinator.health.CoordinatorReachability;
@@ -57,7 +57,7 @@ import org.jspecify.annotations.Nullable;
 public final class Coordinator implements CoordinatorOperations, LeadershipListener {
   private final CoordinatorConfig config;
   private final NodeEnvironment environment;
-  private final JobDeployment deployment;
+  private final LoadedJobs jobs;
   private final MetadataStateMachine stateMachine;
   private final ReplicatedLog log;
   private final LeaderService.Factory serviceFactory;
@@ -75,7 +75,7 @@ public final class Coordinator implements CoordinatorOperations, LeadershipListe
   public Coordinator(
       CoordinatorConfig config,
       NodeEnvironment environment,
-      JobDeployment deployment,
+      LoadedJobs jobs,
       MetadataStateMachine stateMachine,
       ReplicatedLog log,
       CoordinatorGroup group,
@@ -83,7 +83,7 @@ public final class Coordinator implements CoordinatorOperations, LeadershipListe
       LeaderService.Factory serviceFactory) {
     this.config = config;
     this.environment = environment;
-    this.deployment = deployment;
+    this.jobs = jobs;
     this.stateMachine = stateMachine;
     this.log = log;
     this.serviceFactory = serviceFactory;
@@ -292,7 +292,7 @@ public final class Coordinator implements CoordinatorOperations, LeadershipListe
     endSession();
     LeaderContext context =
         new LeaderContext(
-            term, config.withName(group.getMemberName()), deployment, environment, log, scheduler);
+            term, config.withName(group.getMemberName()), jobs, environment, log, scheduler);
     context.setMetadata(getMetadata());
     LeaderSession started =
         new LeaderSession(

@@ -12,6 +12,7 @@ import io.keyflow.coordinator.admin.MembershipApi;
 import io.keyflow.coordinator.admin.RejectedRecordApi;
 import io.keyflow.coordinator.config.CoordinatorConfig;
 import io.keyflow.coordinator.config.JobDeployment;
+import io.keyflow.coordinator.config.LoadedJobs;
 import io.keyflow.coordinator.config.SinkBindings;
 import io.keyflow.coordinator.health.DependencyProbes;
 import io.keyflow.coordinator.held.HeldEventRecords;
@@ -107,7 +108,7 @@ public final class CoordinatorNode implements Closeable {
           new Coordinator(
               coordinatorConfig,
               environment,
-              deployment,
+              new LoadedJobs(deployment),
               node.stateMachine,
               node.log,
               node.log.getGroup(),

@@ -17,7 +17,8 @@ import java.util.Optional;
 
 /**
  * Starts the job when it has no surviving member: at first, after a suspension and after the loss
- * of all workers. Only such a start can upgrade the job. Confined to the control thread.
+ * of all workers. Until the first deployment, such a start also changes to the job of the nodes'
+ * configuration. Confined to the control thread.
  */
 final class JobStarter {
   private static final Duration INCOMPLETE_START_DELAY = Duration.ofSeconds(30);
@@ -40,7 +41,7 @@ final class JobStarter {
     this.context = context;
     this.membership = membership;
     this.launcher = launcher;
-    this.leaderJob = context.getDeployment().describeJob();
+    this.leaderJob = context.getJobs().getConfiguredJob().describeJob();
   }
 
   /** Returns the next step towards running the job on the standby workers. */
@@ -53,7 +54,8 @@ final class JobStarter {
       return Decision.NONE; // The job would start on the first few workers that finish.
     }
     JobDescriptor job = context.getMetadata().getJob();
-    if (!leaderJob.getFingerprint().equals(job.getFingerprint())
+    if (!job.hasCode()
+        && !leaderJob.getFingerprint().equals(job.getFingerprint())
         && !membership.getAvailableStandbys(leaderJob).isEmpty()) {
       switch (upgradeCheck.checkUpgrade(job)) {
         case UpgradeCheck.Pending(Optional<WaitReason> reason) -> {

@@ -1,6 +1,7 @@
 package io.keyflow.coordinator.attempt;
 
 import static java.util.stream.Collectors.groupingBy;
+import static java.util.stream.Collectors.joining;
 import static java.util.stream.Collectors.toList;
 import static java.util.stream.Collectors.toSet;
 
@@ -248,7 +249,7 @@ final class Rebalancer {
             .filter(
                 worker ->
                     !stableWorkers.contains(worker)
-                        && worker.getJobFingerprint().equals(job.getFingerprint())
+                        && (job.hasCode() || worker.canRunJob(job))
                         && !membership.isDraining(worker)
                         && (!health.isQuarantined(worker) || health.isQuarantineEnding(worker)))
             .map(Rebalancer::getMachine)

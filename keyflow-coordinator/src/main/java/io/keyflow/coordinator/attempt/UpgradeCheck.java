@@ -45,7 +45,7 @@ final class UpgradeCheck {
 
   UpgradeCheck(LeaderContext context, List<SplitDiscovery> discoveries) {
     this.context = context;
-    this.deployment = context.getDeployment();
+    this.deployment = context.getJobs().getConfiguredJob();
     this.discoveries = discoveries;
     this.caller = new BlockingCaller(context);
   }

@@ -438,7 +438,7 @@ public final class CheckpointController implements LeaderComponent {
     ClusterMetadata metadata = context.getMetadata();
     Manifest header =
         Manifests.createHeader(metadata, metadata.getPendingCheckpointId(), triggerMillis)
-            .putAllSinkUris(context.getDeployment().sinks().getUris())
+            .putAllSinkUris(context.getJobs().getSinkUris(metadata.getJob()))
             .build();
     var upload =
         new Upload(

@@ -32,7 +32,7 @@ import java.util.function.Consumer;
  */
 public final class CheckpointImport {
   private final LeaderContext context;
-  private final JobDeployment deployment;
+
   private final CheckpointImporter importer;
   private final CommandWriter writer;
   private final CompletableFuture<CompletedCheckpoint> result = new CompletableFuture<>();
@@ -42,7 +42,7 @@ public final class CheckpointImport {
   public CheckpointImport(
       LeaderContext context, long minimumCheckpointId, CheckpointImporter importer) {
     this.context = context;
-    this.deployment = context.getDeployment();
+
     this.importer = importer;
     this.writer = new CommandWriter(context);
     this.currentPhase = () -> selectId(minimumCheckpointId);
@@ -65,7 +65,7 @@ public final class CheckpointImport {
     runBlockingPhase(
         () ->
             metadata.getCheckpointsCount() == 0
-                ? CounterFloors.exceedStore(StoredCheckpoints.listStore(deployment.store()))
+                ? CounterFloors.exceedStore(StoredCheckpoints.listStore(context.getStore()))
                 : CounterFloors.NONE,
         storeFloors -> {
           floors = storeFloors;
@@ -119,6 +119,7 @@ public final class CheckpointImport {
     Manifest imported =
         importer.importObjects(
             header.getClusterId(), header.getAttempt(), header.getCheckpointId());
+    JobDeployment deployment = context.getJobs().loadJob(metadata.getJob());
     Optional<String> incompatibility = deployment.findIncompatibility(imported.getJob());
     if (incompatibility.isPresent()) {
       throw new IOException(incompatibility.get());

@@ -57,7 +57,7 @@ public final class CheckpointRetention implements LeaderComponent {
 
   public CheckpointRetention(LeaderContext context) {
     this.context = context;
-    this.finder = new UnreferencedObjectFinder(context.getDeployment().store());
+    this.finder = new UnreferencedObjectFinder(context.getStore());
     this.writer = new CommandWriter(context);
     this.observedUploadId = context.getMetadata().getLastUploadCheckpointId();
     this.endedUploadId = observedUploadId - 1;
@@ -178,7 +178,7 @@ public final class CheckpointRetention implements LeaderComponent {
   private List<String> findDeletableObjects(
       ClusterMetadata metadata, List<CompletedCheckpoint> retained, long endedId)
       throws IOException {
-    OwnerCheck.checkOwner(context.getDeployment().store(), metadata);
+    OwnerCheck.checkOwner(context.getStore(), metadata);
     List<String> names =
         new ArrayList<>(
             finder.findUnreferencedObjects(
@@ -191,7 +191,7 @@ public final class CheckpointRetention implements LeaderComponent {
   }
 
   private void startDeletions(List<String> names) {
-    CheckpointStore store = context.getDeployment().store();
+    CheckpointStore store = context.getStore();
     Queue<String> remainingNames = new ConcurrentLinkedQueue<>(names);
     for (BlockingCaller caller : deletionCallers) {
       caller.startCall(() -> deleteObjects(store, remainingNames), _ -> {});

@@ -67,7 +67,7 @@ public final class ClusterBootstrap implements LeaderComponent {
                   InitializeCluster.newBuilder()
                       .setClusterId(clusterId)
                       .setFeatureLevel(FeatureLevels.getHighestLevel().number())
-                      .setJob(context.getDeployment().describeJob())));
+                      .setJob(context.getJobs().getConfiguredJob().describeJob())));
     } else if (context.isStoreOwner()) {
       createFirstCheckpoint(metadata);
     }
@@ -122,7 +122,7 @@ public final class ClusterBootstrap implements LeaderComponent {
     if (!context.getLoop().hasReached(nextStoreCheckNanos)) {
       return;
     }
-    CheckpointStore store = context.getDeployment().store();
+    CheckpointStore store = context.getStore();
     caller.startCall(
         () ->
             store.listAllObjects(ObjectNames.ROOT_PREFIX).stream()
@@ -147,7 +147,7 @@ public final class ClusterBootstrap implements LeaderComponent {
     // ID 0 is not allocated to one leader, so the term keeps a deposed leader from overwriting the
     // manifest.
     String name = ObjectNames.getManifestName(metadata.getClusterId(), 0, context.getTerm());
-    ManifestStore manifestStore = new ManifestStore(context.getDeployment().store());
+    ManifestStore manifestStore = new ManifestStore(context.getStore());
     caller.startCall(
         () -> {
           manifestStore.writeManifest(name, manifest);

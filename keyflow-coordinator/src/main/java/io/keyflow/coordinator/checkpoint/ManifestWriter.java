@@ -42,7 +42,7 @@ final class ManifestWriter {
 
   ManifestWriter(LeaderContext context) {
     this.context = context;
-    this.store = context.getDeployment().store();
+    this.store = context.getStore();
     this.manifestStore = new ManifestStore(store);
   }
 
@@ -62,7 +62,7 @@ final class ManifestWriter {
                   upload.getHeader(),
                   base,
                   acknowledgements,
-                  context.getDeployment().fingerprint());
+                  context.getJobs().getConfiguredJob().fingerprint());
           if (upload.isLogged() && base.getJob().equals(manifest.getJob())) {
             Manifests.appendToLog(manifest, baseName, base, snapshot, newObjects);
           } else {

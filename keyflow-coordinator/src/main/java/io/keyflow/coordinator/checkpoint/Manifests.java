@@ -129,6 +129,7 @@ final class Manifests {
         .removeIf(
             name ->
                 name.equals(OutputRecords.REJECTED_SINK)
+                    || header.getJob().hasCode()
                     || header.getJob().getFingerprint().equals(leaderFingerprint));
     sinkUris.putAll(header.getSinkUrisMap());
     return header.toBuilder()

@@ -9,6 +9,7 @@ import io.keyflow.api.evolution.JobMigration;
 import io.keyflow.api.evolution.JobSchema;
 import io.keyflow.api.graph.JobGraph;
 import io.keyflow.api.graph.StageNode;
+import io.keyflow.protocol.manifest.JobCode;
 import io.keyflow.protocol.manifest.JobDescriptor;
 import io.keyflow.protocol.ownership.ClusterLocation;
 import java.util.Map;
@@ -17,20 +18,37 @@ import java.util.TreeSet;
 import java.util.stream.Collectors;
 
 /**
- * The job that this coordinator was started with, and its connectors.
+ * A loaded job and its connectors.
  *
+ * @param code has no jar if the job is that of this coordinator's configuration
  * @param sources by logical name
  */
 public record JobDeployment(
     JobGraph graph,
     String fingerprint,
+    JobCode code,
     Map<String, Source> sources,
     SinkBindings sinks,
     CheckpointStore store,
     ClusterLocation location) {
+  /** Creates a configured job without a class name, parameters or source URIs. */
+  public JobDeployment(
+      JobGraph graph,
+      String fingerprint,
+      Map<String, Source> sources,
+      SinkBindings sinks,
+      CheckpointStore store,
+      ClusterLocation location) {
+    this(graph, fingerprint, JobCode.getDefaultInstance(), sources, sinks, store, location);
+  }
+
+  public boolean isDeployed() {
+    return !code.getJarName().isEmpty();
+  }
+
   /** Returns the job's durable description. A job is named after its stages. */
   public JobDescriptor describeJob() {
-    return JobDescriptor.newBuilder()
+    return (isDeployed() ? JobDescriptor.newBuilder().setCode(code) : JobDescriptor.newBuilder())
         .setName(graph.stages().stream().map(StageNode::name).collect(Collectors.joining(", ")))
         .setFingerprint(fingerprint)
         .addAllSources(new TreeSet<>(sources.keySet()))

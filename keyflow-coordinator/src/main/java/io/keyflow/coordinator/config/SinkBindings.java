@@ -1,6 +1,7 @@
 package io.keyflow.coordinator.config;
 
 import io.keyflow.api.connector.Sink;
+import io.keyflow.checkpoint.OutputRecords;
 import io.keyflow.protocol.manifest.Manifest;
 import java.util.Map;
 import java.util.Optional;
@@ -12,11 +13,11 @@ import java.util.function.Function;
  * The job's sinks. Stored output belongs to the URI to which its sink was bound at its checkpoint,
  * because that is where the sink's progress is. Thread-safe.
  */
-public final class SinkBindings {
+public final class SinkBindings implements SinkLookup {
   private final Map<String, Sink> jobSinks;
   private final Map<String, String> uris;
   private final Function<String, Sink> factory;
-  private final Map<String, Sink> sinksByUri = new ConcurrentHashMap<>();
+  private final Map<String, Sink> sinksByUri;
 
   /**
    * Creates the configured sinks, without performing I/O.
@@ -26,6 +27,15 @@ public final class SinkBindings {
    */
   public SinkBindings(
       Map<String, Sink> jobSinks, Map<String, String> uris, Function<String, Sink> factory) {
+    this(jobSinks, uris, factory, new ConcurrentHashMap<>());
+  }
+
+  private SinkBindings(
+      Map<String, Sink> jobSinks,
+      Map<String, String> uris,
+      Function<String, Sink> factory,
+      Map<String, Sink> sinksByUri) {
+    this.sinksByUri = sinksByUri;
     this.jobSinks = Map.copyOf(jobSinks);
     this.uris = Map.copyOf(uris);
     this.factory = factory;
@@ -42,6 +52,19 @@ public final class SinkBindings {
         });
   }
 
+  /** Returns another job's bindings, with the same dead-letter sink and the same instances. */
+  SinkBindings bindJob(Map<String, Sink> otherJobSinks, Map<String, String> otherUris) {
+    return new SinkBindings(otherJobSinks, addDeadLetterUri(otherUris), factory, sinksByUri);
+  }
+
+  /** The dead-letter sink belongs to the coordinator's configuration, whatever the job is. */
+  Map<String, String> addDeadLetterUri(Map<String, String> jobUris) {
+    Map<String, String> allUris = new TreeMap<>(jobUris);
+    Optional.ofNullable(uris.get(OutputRecords.REJECTED_SINK))
+        .ifPresent(uri -> allUris.put(OutputRecords.REJECTED_SINK, uri));
+    return allUris;
+  }
+
   public Map<String, String> getUris() {
     return uris;
   }
@@ -50,6 +73,7 @@ public final class SinkBindings {
    * Returns the destination of the output that {@code manifest} holds under {@code sinkName}: the
    * same instance for the same destination. A sink whose URI is not recorded is found by name.
    */
+  @Override
   public Optional<Sink> findSink(Manifest manifest, String sinkName) {
     String uri = manifest.getSinkUrisMap().get(sinkName);
     return Optional.ofNullable(uri)

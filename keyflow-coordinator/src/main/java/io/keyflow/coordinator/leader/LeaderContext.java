@@ -1,7 +1,8 @@
 package io.keyflow.coordinator.leader;
 
+import io.keyflow.api.connector.CheckpointStore;
 import io.keyflow.coordinator.config.CoordinatorConfig;
-import io.keyflow.coordinator.config.JobDeployment;
+import io.keyflow.coordinator.config.LoadedJobs;
 import io.keyflow.coordinator.log.ReplicatedLog;
 import io.keyflow.coordinator.metadata.LogEntries;
 import io.keyflow.coordinator.metadata.MetadataQueries;
@@ -11,6 +12,7 @@ import io.keyflow.protocol.id.OwnershipEpoch;
 import io.keyflow.protocol.level.FeatureLevels;
 import io.keyflow.protocol.metadata.ClusterMetadata;
 import io.keyflow.protocol.metadata.MetadataCommand;
+import io.keyflow.protocol.ownership.ClusterLocation;
 import io.keyflow.runtime.NodeEnvironment;
 import io.keyflow.runtime.Scheduler;
 import java.util.Map;
@@ -31,7 +33,7 @@ import org.jspecify.annotations.Nullable;
 public final class LeaderContext {
   private final long term;
   private final CoordinatorConfig config;
-  private final JobDeployment deployment;
+  private final LoadedJobs jobs;
   private final NodeEnvironment environment;
   private final ReplicatedLog log;
   private final ControlLoop loop;
@@ -45,13 +47,13 @@ public final class LeaderContext {
   public LeaderContext(
       long term,
       CoordinatorConfig config,
-      JobDeployment deployment,
+      LoadedJobs jobs,
       NodeEnvironment environment,
       ReplicatedLog log,
       Scheduler scheduler) {
     this.term = term;
     this.config = config;
-    this.deployment = deployment;
+    this.jobs = jobs;
     this.environment = environment;
     this.log = log;
     this.loop = new ControlLoop(scheduler, environment.getClock());
@@ -65,8 +67,16 @@ public final class LeaderContext {
     return config;
   }
 
-  public JobDeployment getDeployment() {
-    return deployment;
+  public LoadedJobs getJobs() {
+    return jobs;
+  }
+
+  public CheckpointStore getStore() {
+    return jobs.getConfiguredJob().store();
+  }
+
+  public ClusterLocation getLocation() {
+    return jobs.getConfiguredJob().location();
   }
 
   public NodeEnvironment getEnvironment() {

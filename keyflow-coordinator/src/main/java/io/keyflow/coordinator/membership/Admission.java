@@ -13,7 +13,8 @@ final class Admission {
 
   /**
    * Returns why the worker is rejected, if it is. A worker that runs the leader's job instead of
-   * the cluster's is admitted, because it stands by for an upgrade.
+   * the cluster's is admitted, because it stands by for an upgrade. It can load a deployed job,
+   * whichever it has (J1).
    */
   static Optional<String> findRejectionCause(
       Hello hello, ClusterMetadata metadata, String leaderFingerprint) {
@@ -33,11 +34,12 @@ final class Admission {
               .formatted(hello.getClusterId(), metadata.getClusterId()));
     }
     String fingerprint = hello.getJobFingerprint();
-    if (!fingerprint.equals(metadata.getJob().getFingerprint())
+    if (!metadata.getJob().hasCode()
+        && !fingerprint.equals(metadata.getJob().getFingerprint())
         && !fingerprint.equals(leaderFingerprint)) {
       return Optional.of(
           ("The worker's job fingerprint is %s, expected %s. Give it the coordinators' job jar, job settings and sources;"
-                  + " to upgrade the job, restart the coordinators first.")
+                  + " to change the job, use `keyflow deploy`.")
               .formatted(fingerprint, leaderFingerprint));
     }
     try {

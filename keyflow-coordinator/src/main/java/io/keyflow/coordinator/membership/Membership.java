@@ -114,9 +114,7 @@ public final class Membership implements LeaderComponent {
   public List<WorkerSession> getAvailableStandbys(JobDescriptor job) {
     return standbys.stream()
         .filter(StoreProofs::isProven)
-        .filter(
-            worker ->
-                worker.getJobFingerprint().equals(job.getFingerprint()) && !isDraining(worker))
+        .filter(worker -> worker.canRunJob(job) && !isDraining(worker))
         .toList();
   }
 
@@ -376,7 +374,7 @@ public final class Membership implements LeaderComponent {
     Hello hello = connection.getHello();
     Optional<String> rejection =
         Admission.findRejectionCause(
-            hello, context.getMetadata(), context.getDeployment().fingerprint());
+            hello, context.getMetadata(), context.getJobs().getConfiguredJob().fingerprint());
     if (rejection.isPresent()) {
       context.recordEvent(
           "worker_rejected",

@@ -55,7 +55,7 @@ final class StoreProofs {
 
   StoreProofs(LeaderContext context) {
     this.context = context;
-    this.store = context.getDeployment().store();
+    this.store = context.getStore();
     this.lookupCaller = new BlockingCaller(context);
     this.deletionCaller = new BlockingCaller(context);
   }
@@ -114,7 +114,7 @@ final class StoreProofs {
                                 "%s owns nothing until it has written to the coordinators' checkpoint store %s: %s"
                                     .formatted(
                                         worker.getName(),
-                                        context.getDeployment().location().getStore(),
+                                        context.getLocation().getStore(),
                                         failure)))));
   }
 

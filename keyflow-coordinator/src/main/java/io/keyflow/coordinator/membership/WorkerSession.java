@@ -8,6 +8,7 @@ import io.keyflow.coordinator.liveness.FailureDetector;
 import io.keyflow.coordinator.liveness.LivenessState;
 import io.keyflow.coordinator.liveness.WorkerLiveness;
 import io.keyflow.protocol.control.CoordinatorMessage;
+import io.keyflow.protocol.control.JobStatus;
 import io.keyflow.protocol.control.WorkerDescriptor;
 import io.keyflow.protocol.control.WorkerPhase;
 import io.keyflow.protocol.control.WorkerReport;
@@ -15,6 +16,7 @@ import io.keyflow.protocol.control.WorkerStatistics;
 import io.keyflow.protocol.health.NodeVersion;
 import io.keyflow.protocol.id.AttemptId;
 import io.keyflow.protocol.id.OwnershipEpoch;
+import io.keyflow.protocol.manifest.JobDescriptor;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -97,8 +99,19 @@ public final class WorkerSession {
     return descriptor.getHost() + ":" + descriptor.getPort();
   }
 
-  public String getJobFingerprint() {
-    return jobFingerprint;
+  /** Returns whether the worker can run {@code job} without loading it first (J1). */
+  public boolean canRunJob(JobDescriptor job) {
+    return job.hasCode()
+        ? getJobStatus(job).getState() == JobStatus.State.STATE_READY
+        : jobFingerprint.equals(job.getFingerprint());
+  }
+
+  /** Returns how far the worker has prepared a deployed job. */
+  public JobStatus getJobStatus(JobDescriptor job) {
+    return lastReport.getJobsList().stream()
+        .filter(status -> status.getFingerprint().equals(job.getFingerprint()))
+        .findFirst()
+        .orElse(JobStatus.getDefaultInstance());
   }
 
   /** Returns the latest report, which may belong to an earlier attempt. */

@@ -7,6 +7,7 @@ import io.keyflow.protocol.control.Registry;
 import io.keyflow.protocol.metadata.Attempt;
 import io.keyflow.protocol.metadata.ClusterMetadata;
 import io.keyflow.protocol.metadata.RegisterWorkers;
+import io.keyflow.protocol.metadata.ReplicatedCheckpoint;
 import io.keyflow.protocol.metadata.StartAttempt;
 import java.util.BitSet;
 
@@ -58,7 +59,8 @@ record AttemptTransitions(ClusterMetadata current, ClusterMetadata.Builder next)
     if (assignment == null || (current.getSuspended() && assignment.getWorkersCount() > 0)) {
       return false;
     }
-    if (isPlanOutdated(command) && !new ReplicaIndex(current).canRestore(assignment)) {
+    if (isPlanOutdated(command)
+        && (command.hasJob() || !new ReplicaIndex(current).canRestore(assignment))) {
       return false; // A plan for the present copies may need no fallback (M4).
     }
     long epoch = MetadataQueries.getNextAttemptEpoch(current).value();
@@ -75,10 +77,15 @@ record AttemptTransitions(ClusterMetadata current, ClusterMetadata.Builder next)
                 .setStartTimeMillis(command.getStartTimeMillis()));
     new ReplicationTransitions(current, next).selectRestoredCheckpoint(command);
     if (command.hasJob()) {
-      next.setJob(command.getJob());
+      new JobTransitions(current, next).changeJob(command);
     }
     if (command.hasSplitChanges()) {
       next.setInput(MetadataQueries.applySplitChanges(next.getInput(), command.getSplitChanges()));
+      if (next.hasReplicatedCheckpoint()) {
+        ReplicatedCheckpoint.Builder replicated = next.getReplicatedCheckpointBuilder();
+        replicated.setInput(
+            MetadataQueries.applySplitChanges(replicated.getInput(), command.getSplitChanges()));
+      }
     }
     BitSet unregistered = new BitSet();
     unregistered.set(0, assignment.getWorkersCount());

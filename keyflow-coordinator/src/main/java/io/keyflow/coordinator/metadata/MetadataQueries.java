@@ -96,6 +96,16 @@ public final class MetadataQueries {
             attempt.getReplicatedCheckpointId(), attempt.getRestoreCheckpoint().getCheckpointId()));
   }
 
+  /** Returns the stages that the checkpoint of the current attempt lacks, in ascending order. */
+  public static List<String> listAddedStages(ClusterMetadata metadata) {
+    long restoredId = getRestoredCheckpointId(metadata).value();
+    return metadata.getAddedStagesMap().entrySet().stream()
+        .filter(stage -> stage.getValue() >= restoredId)
+        .map(Map.Entry::getKey)
+        .sorted()
+        .toList();
+  }
+
   /** Returns the attempt in which the pending checkpoint was allocated, or else the current one. */
   public static AttemptId getPendingAttempt(ClusterMetadata metadata) {
     return new AttemptId(
@@ -129,6 +139,7 @@ public final class MetadataQueries {
             ? metadata.getReplicatedCheckpoint().getInput()
             : metadata.getInput();
     return input.getSplitsList().stream()
+        .filter(split -> metadata.getJob().getSourcesList().contains(split.getId().getSource()))
         .filter(split -> split.hasReadUpToMillis() || split.hasUnreadSinceMillis())
         .mapToLong(
             split ->

@@ -164,6 +164,7 @@ final class MetadataTransitions {
       // A split that was discovered while the manifest was being written keeps its start offset.
       next.setInput(InputPositions.addMissingSplits(command.getInput(), current.getInput()));
     }
+    new JobTransitions(current, next).removeExpiredEntries();
     return true;
   }
 

@@ -35,7 +35,7 @@ record ReplicationTransitions(ClusterMetadata current, ClusterMetadata.Builder n
     var replicas = new ReplicaIndex(current);
     long restoredId = 0;
     if (!command.getDiscardsReplicatedCheckpoint()
-        && !command.hasJob()
+        && (!command.hasJob() || command.getJob().hasCode())
         && replicas.canRestore(attempt.getAssignment())) {
       restoredId = current.getReplicatedCheckpoint().getCheckpointId();
       next.setReplicatedCheckpoint(

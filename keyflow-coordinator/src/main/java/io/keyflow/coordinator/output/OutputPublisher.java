@@ -2,7 +2,7 @@ package io.keyflow.coordinator.output;
 
 import io.keyflow.api.connector.CheckpointStore;
 import io.keyflow.checkpoint.ManifestStore;
-import io.keyflow.coordinator.config.SinkBindings;
+import io.keyflow.coordinator.config.SinkLookup;
 import io.keyflow.coordinator.metadata.MetadataQueries;
 import io.keyflow.coordinator.metadata.OutputQueries;
 import io.keyflow.coordinator.operation.LeaderService;
@@ -61,7 +61,7 @@ public final class OutputPublisher implements LeaderService {
   public static LeaderService.Factory createFactory(
       NodeEnvironment environment,
       CheckpointStore store,
-      SinkBindings sinks,
+      SinkLookup sinks,
       RefusedOutput refusedOutput) {
     var resolver = new SinkResolver(store, sinks);
     return (operations, controlExecutor) ->

@@ -2,7 +2,7 @@ package io.keyflow.coordinator.output;
 
 import io.keyflow.api.connector.CheckpointStore;
 import io.keyflow.checkpoint.ManifestStore;
-import io.keyflow.coordinator.config.SinkBindings;
+import io.keyflow.coordinator.config.SinkLookup;
 import io.keyflow.coordinator.metadata.OutputQueries;
 import io.keyflow.coordinator.rejected.ControlObjects;
 import io.keyflow.protocol.manifest.Manifest;
@@ -32,7 +32,7 @@ public final class RemainingOutput {
   private final SinkResolver resolver;
   private final ControlObjects objects;
 
-  public RemainingOutput(CheckpointStore store, SinkBindings sinks, RandomGenerator random) {
+  public RemainingOutput(CheckpointStore store, SinkLookup sinks, RandomGenerator random) {
     this.store = store;
     this.manifests = new ManifestStore(store);
     this.resolver = new SinkResolver(store, sinks);

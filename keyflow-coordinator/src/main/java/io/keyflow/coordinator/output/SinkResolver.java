@@ -5,7 +5,7 @@ import static java.util.Objects.requireNonNullElse;
 import io.keyflow.api.connector.CheckpointStore;
 import io.keyflow.api.connector.Sink;
 import io.keyflow.checkpoint.OutputRecords;
-import io.keyflow.coordinator.config.SinkBindings;
+import io.keyflow.coordinator.config.SinkLookup;
 import io.keyflow.coordinator.metadata.OutputQueries;
 import io.keyflow.coordinator.rejected.LineWriter;
 import io.keyflow.coordinator.rejected.RejectedFile;
@@ -17,14 +17,14 @@ final class SinkResolver {
   /** Receives the rejected records of a job without a dead-letter sink. */
   private static final Sink NO_DEAD_LETTER_SINK = (_, _) -> (_, _) -> {};
 
-  private final SinkBindings sinks;
+  private final SinkLookup sinks;
   private final Sink rejectedRecordSink;
 
   /**
    * The optional entry {@link OutputRecords#REJECTED_SINK} of {@code sinks} is the dead-letter
    * sink.
    */
-  SinkResolver(CheckpointStore store, SinkBindings sinks) {
+  SinkResolver(CheckpointStore store, SinkLookup sinks) {
     this.sinks = sinks;
     this.rejectedRecordSink =
         (clusterId, sinkName) ->

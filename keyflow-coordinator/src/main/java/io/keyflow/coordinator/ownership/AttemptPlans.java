@@ -34,6 +34,7 @@ final class AttemptPlans {
   private final Map<String, List<SplitId>> assignedSplitsBySource;
   private final long startReadUpToMillis;
   private final boolean hasCatchUpOffsets;
+  private final List<String> addedStages;
 
   /**
    * With {@link #startNanos}, gives a member whose plan is late the same job time as the others.
@@ -55,6 +56,7 @@ final class AttemptPlans {
         metadata.getAttempt().getAssignment().getWorkersList().stream()
             .flatMap(member -> member.getSplitsList().stream())
             .collect(groupingBy(SplitId::getSource, TreeMap::new, toList()));
+    addedStages = MetadataQueries.listAddedStages(metadata);
     startReadUpToMillis = MetadataQueries.getReadUpToMillis(metadata);
     hasCatchUpOffsets =
         startPositions.values().stream().anyMatch(SplitPosition::hasCatchUpOffset)
@@ -81,6 +83,8 @@ final class AttemptPlans {
         .setRestoreCheckpoint(context.getMetadata().getAttempt().getRestoreCheckpoint())
         .setReadUpToMillis(startReadUpToMillis)
         .setHasCatchUpOffsets(hasCatchUpOffsets)
+        .setJobFingerprint(context.getMetadata().getJob().getFingerprint())
+        .addAllAddedStages(addedStages)
         .addAllWarmUpSplits(listWarmUpSplits(worker))
         .setInput(
             startInput.toBuilder()

@@ -34,6 +34,7 @@ import io.keyflow.coordinator.ownership.WorkerNotifier;
 import io.keyflow.coordinator.reconfiguration.Reconfiguration;
 import io.keyflow.coordinator.rejected.RejectionRateMonitor;
 import io.keyflow.coordinator.replication.BackupController;
+import io.keyflow.coordinator.source.SplitDiscoveries;
 import io.keyflow.coordinator.source.SplitDiscovery;
 import io.keyflow.coordinator.status.CheckpointStatus;
 import io.keyflow.coordinator.status.ClusterStatus;
@@ -49,7 +50,6 @@ import java.util.EnumSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.TreeMap;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -101,14 +101,8 @@ public final class LeaderSession implements ControlServer.Listener {
     var followerViews = new FollowerViews(context, membership, group, reachability);
     HealthMonitor health = new HealthMonitor(context, membership, checkpoints, followerViews);
     RecoveryTracker tracker = new RecoveryTracker(context, membership, leases);
-    List<SplitDiscovery> discoveries =
-        new TreeMap<>(context.getDeployment().sources())
-            .entrySet().stream()
-                .map(
-                    source ->
-                        new SplitDiscovery(
-                            context, source.getKey(), source.getValue(), checkpoints))
-                .toList();
+    var sources = new SplitDiscoveries(context, checkpoints);
+    List<SplitDiscovery> discoveries = sources.getView();
     var handoffs = new HandoffController(context, membership, checkpoints, backups, health);
     var previews = new PreviewSender(context, membership);
     AttemptController attempts =
@@ -167,7 +161,7 @@ public final class LeaderSession implements ControlServer.Listener {
             new OptionalHandoffGuard(context, membership, handoffs),
             new RejectionRateMonitor(context, membership),
             new ClusterBootstrap(context, discoveries)));
-    components.addAll(discoveries);
+    components.add(sources);
     components.sort(Comparator.comparing(LeaderComponent::getStepPhase));
     context.recordEvent(
         "leader_elected",

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.keyflow.api.connector.Source;
 import io.keyflow.coordinator.checkpoint.CheckpointController;
+import io.keyflow.coordinator.config.JobDeployment;
 import io.keyflow.coordinator.leader.BlockingCaller;
 import io.keyflow.coordinator.leader.CommandWriter;
 import io.keyflow.coordinator.leader.LeaderComponent;
@@ -52,6 +53,7 @@ public final class SplitDiscovery implements LeaderComponent {
   private record FirstDiscovery(long number, long lastCheckpointId) {}
 
   private final LeaderContext context;
+  private final JobDeployment job;
   private final String sourceName;
   private final Source source;
   private final CheckpointController checkpoints;
@@ -74,13 +76,17 @@ public final class SplitDiscovery implements LeaderComponent {
   private boolean hasRequestedCheckpoint;
   private Set<SplitId> missingIds = Set.of();
 
-  public SplitDiscovery(
-      LeaderContext context, String sourceName, Source source, CheckpointController checkpoints) {
+  SplitDiscovery(
+      LeaderContext context,
+      JobDeployment job,
+      String sourceName,
+      CheckpointController checkpoints) {
+    this.job = job;
     this.checkpoints = checkpoints;
     this.context = context;
     this.sourceName = sourceName;
-    this.source = source;
-    this.enumerator = new SourceEnumerator(sourceName, context.getDeployment().sources());
+    this.source = requireNonNull(job.sources().get(sourceName));
+    this.enumerator = new SourceEnumerator(sourceName, job.sources());
     this.caller = new BlockingCaller(context);
     this.writer = new CommandWriter(context);
   }
@@ -290,7 +296,7 @@ public final class SplitDiscovery implements LeaderComponent {
   private Discovery discoverSplits(ClusterMetadata metadata, boolean isStoreOwner)
       throws IOException {
     // Another source's positions can move to this one only in an upgrade.
-    Map<String, Source> sources = context.getDeployment().sources();
+    Map<String, Source> sources = job.sources();
     boolean isUpgrade = !runsLeadersJob(metadata);
     List<SplitPosition> positions =
         MetadataQueries.getRestorableInput(metadata).getSplitsList().stream()
@@ -384,7 +390,7 @@ public final class SplitDiscovery implements LeaderComponent {
   }
 
   private boolean runsLeadersJob(ClusterMetadata metadata) {
-    return metadata.getJob().getFingerprint().equals(context.getDeployment().fingerprint());
+    return metadata.getJob().getFingerprint().equals(job.fingerprint());
   }
 
   private static boolean hasWorkers(ClusterMetadata metadata) {

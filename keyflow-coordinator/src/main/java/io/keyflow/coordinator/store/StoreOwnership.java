@@ -52,8 +52,8 @@ public final class StoreOwnership implements LeaderComponent {
     this.context = context;
     this.claim =
         new StoreClaim(
-            context.getDeployment().store(),
-            context.getDeployment().location(),
+            context.getStore(),
+            context.getLocation(),
             context.getTerm(),
             context.getEnvironment().getRandom().nextLong());
     this.caller = new BlockingCaller(context);
@@ -146,7 +146,7 @@ public final class StoreOwnership implements LeaderComponent {
                         "Cannot %s of checkpoint.uri %s: %s"
                             .formatted(
                                 isClaimed ? "renew the ownership" : "check the owner",
-                                context.getDeployment().location().getStore(),
+                                context.getLocation().getStore(),
                                 failure))));
   }
 

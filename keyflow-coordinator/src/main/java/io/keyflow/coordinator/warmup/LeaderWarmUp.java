@@ -3,6 +3,7 @@ package io.keyflow.coordinator.warmup;
 import io.keyflow.coordinator.Coordinator;
 import io.keyflow.coordinator.config.CoordinatorConfig;
 import io.keyflow.coordinator.config.JobDeployment;
+import io.keyflow.coordinator.config.LoadedJobs;
 import io.keyflow.coordinator.metadata.MetadataQueries;
 import io.keyflow.coordinator.metadata.MetadataStateMachine;
 import io.keyflow.coordinator.operation.LeaderService;
@@ -72,7 +73,7 @@ public final class LeaderWarmUp {
         new Coordinator(
             config,
             isolated,
-            deployment,
+            new LoadedJobs(deployment),
             stateMachine,
             log,
             log,

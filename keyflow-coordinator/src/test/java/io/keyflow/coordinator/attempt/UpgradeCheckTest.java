@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.keyflow.api.graph.JobGraph;
 import io.keyflow.coordinator.config.CoordinatorConfig;
 import io.keyflow.coordinator.config.JobDeployment;
+import io.keyflow.coordinator.config.LoadedJobs;
 import io.keyflow.coordinator.config.SinkBindings;
 import io.keyflow.coordinator.leader.LeaderContext;
 import io.keyflow.protocol.manifest.SplitPosition;
@@ -41,7 +42,7 @@ class UpgradeCheckTest {
         1,
         new CoordinatorConfig(
             "leader", 7002, sections.lease(), sections.checkpoint(), sections.recovery(), 64),
-        deployment,
+        new LoadedJobs(deployment),
         process,
         null,
         process.createScheduler("control"));
@@ -50,7 +51,7 @@ class UpgradeCheckTest {
   @Test
   void refusesToRemoveASourceThatHasHeldRecords() {
     LeaderContext context = createContext(new JobGraph(List.of(), List.of(), List.of()));
-    JobDeployment deployment = context.getDeployment();
+    JobDeployment deployment = context.getJobs().getConfiguredJob();
     var check = new UpgradeCheck(context, List.of());
     ClusterMetadata.Builder metadata = ClusterMetadata.newBuilder();
     SplitPosition.Builder position = metadata.getInputBuilder().addSplitsBuilder();

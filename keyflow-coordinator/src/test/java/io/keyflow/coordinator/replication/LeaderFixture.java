@@ -6,6 +6,7 @@ import io.keyflow.api.graph.JobGraph;
 import io.keyflow.coordinator.Coordinator;
 import io.keyflow.coordinator.config.CoordinatorConfig;
 import io.keyflow.coordinator.config.JobDeployment;
+import io.keyflow.coordinator.config.LoadedJobs;
 import io.keyflow.coordinator.config.SinkBindings;
 import io.keyflow.coordinator.log.CoordinatorGroup;
 import io.keyflow.coordinator.log.ReplicatedLog;
@@ -90,15 +91,16 @@ final class LeaderFixture implements ReplicatedLog, CoordinatorGroup, LeaderServ
                 network,
                 CONTROL_ENDPOINT.host(),
                 (type, fields) -> listEvents(type).add(fields)),
-            new JobDeployment(
-                new JobGraph(List.of(), List.of(), List.of()),
-                FINGERPRINT,
-                Map.of("input", source.createNodeView(new FaultPeriod(events))),
-                SinkBindings.bindConnectors(Map.of()),
-                store,
-                ClusterLocation.newBuilder()
-                    .addCoordinators(getConfiguration().getMembers(0).getAddress())
-                    .build()),
+            new LoadedJobs(
+                new JobDeployment(
+                    new JobGraph(List.of(), List.of(), List.of()),
+                    FINGERPRINT,
+                    Map.of("input", source.createNodeView(new FaultPeriod(events))),
+                    SinkBindings.bindConnectors(Map.of()),
+                    store,
+                    ClusterLocation.newBuilder()
+                        .addCoordinators(getConfiguration().getMembers(0).getAddress())
+                        .build())),
             stateMachine,
             this,
             this,

@@ -26,6 +26,7 @@ import io.keyflow.coordinator.Coordinator;
 import io.keyflow.coordinator.checkpoint.TestManifests;
 import io.keyflow.coordinator.config.CoordinatorConfig;
 import io.keyflow.coordinator.config.JobDeployment;
+import io.keyflow.coordinator.config.LoadedJobs;
 import io.keyflow.coordinator.config.SinkBindings;
 import io.keyflow.coordinator.log.CoordinatorGroup;
 import io.keyflow.coordinator.log.ReplicatedLog;
@@ -293,7 +294,7 @@ final class RestoreFixture implements ReplicatedLog, CoordinatorGroup {
             new CoordinatorConfig(
                 host, 7002, sections.lease(), sections.checkpoint(), sections.recovery(), 64),
             process,
-            deployment,
+            new LoadedJobs(deployment),
             stateMachine,
             this,
             this,

@@ -8,6 +8,7 @@ import io.keyflow.checkpoint.OutputRecords;
 import io.keyflow.coordinator.Coordinator;
 import io.keyflow.coordinator.config.CoordinatorConfig;
 import io.keyflow.coordinator.config.JobDeployment;
+import io.keyflow.coordinator.config.LoadedJobs;
 import io.keyflow.coordinator.config.SinkBindings;
 import io.keyflow.coordinator.health.DependencyProbes;
 import io.keyflow.coordinator.metadata.MetadataStateMachine;
@@ -86,7 +87,7 @@ public final class SimulatedCoordinator {
         new Coordinator(
             config,
             process,
-            deployment,
+            new LoadedJobs(deployment),
             stateMachine,
             log,
             log,
