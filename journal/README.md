@@ -59,6 +59,7 @@ Each bug of 0.2.0 has a file of its own, which the table omits: `bug-NNN-*.md` b
 | | [slow-store](slow-store.md) | Timeouts that count from the last progress |
 | Control plane | [coordinator](coordinator.md) | Level-triggered control and unhealthy workers |
 | | [handoff](handoff.md) | Moving key groups without a rollback, and the restructuring before it |
+| | [double-losses](double-losses.md) | A second backup, and partner machines |
 | | [planned-promotion](planned-promotion.md) | Handoffs that keep every backup |
 | | [failure-detection](failure-detection.md) | Telling a lost machine from a paused process, and a leader without cold code |
 | | [heartbeat-datagrams](heartbeat-datagrams.md) | Heartbeats that no other work or lost packet delays |

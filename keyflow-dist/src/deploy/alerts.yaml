@@ -29,6 +29,14 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: Some key groups have no backup, so the loss of their worker needs the checkpoint store.
+      - alert: KeyflowKeyGroupsUnderprotected
+        expr: >
+          max by (job) (keyflow_cluster_underprotected_key_groups)
+          > max by (job) (keyflow_cluster_unprotected_key_groups)
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: Some key groups have fewer backups than checkpoint.backup-count. Add machines or memory.
       - alert: KeyflowZoneLost
         expr: max by (job) (keyflow_cluster_zones >= 0) < max_over_time(max by (job) (keyflow_cluster_zones >= 0)[1d:])
         for: 1m

@@ -64,7 +64,7 @@ public final class AdminView {
   }
 
   /**
-   * Waits until all of {@code workers} serve fresh answers, and every key group has a backup.
+   * Waits until all of {@code workers} serve fresh answers, and every key group has its backups.
    *
    * @param requiresBackups false also accepts a cluster that has no backup at all
    */
@@ -73,7 +73,10 @@ public final class AdminView {
         "a stable cluster of " + workers,
         client::getStatus,
         status -> {
-          int unprotectedCount = status.path("unprotected_key_group_count").asInt(0);
+          int unprotectedCount =
+              Math.max(
+                  status.path("unprotected_key_group_count").asInt(0),
+                  status.path("underprotected_key_group_count").asInt(0));
           return (unprotectedCount == 0
                   || (!requiresBackups && unprotectedCount == KeyGroups.COUNT))
               && isServing(READER.treeToValue(status, ClusterStatus.class), workers);

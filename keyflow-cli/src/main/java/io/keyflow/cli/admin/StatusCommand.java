@@ -69,6 +69,12 @@ public final class StatusCommand extends ReportCommand {
                   status.path("replicated_checkpoint_id").asLong(),
                   status.path("replicated_checkpoint_age_ms").asLong(),
                   status.path("unprotected_key_group_count").asLong()));
+      long underprotectedCount = status.path("underprotected_key_group_count").asLong(0);
+      if (underprotectedCount > status.path("unprotected_key_group_count").asLong()) {
+        text.append(
+            "%d key groups have fewer backups than checkpoint.backup-count.\n"
+                .formatted(underprotectedCount));
+      }
     }
     JsonNode balance = status.path("balance");
     if (balance.path("load_ratio").asDouble(0) > 0 || balance.path("size_ratio").asDouble(0) > 0) {

@@ -123,6 +123,10 @@ public final class ClusterMetrics {
         "Key groups without a backup",
         sample -> sample.status().unprotectedKeyGroupCount());
     registerGauge(
+        "underprotected.key.groups",
+        "Key groups with fewer backups than checkpoint.backup-count",
+        sample -> sample.status().underprotectedKeyGroupCount());
+    registerGauge(
         "skipped.replications",
         "Replicated checkpoints that this leader has skipped",
         sample -> sample.status().skippedReplicationCount());

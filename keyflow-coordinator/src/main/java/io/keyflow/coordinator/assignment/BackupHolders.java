@@ -1,15 +1,18 @@
 package io.keyflow.coordinator.assignment;
 
 import io.keyflow.protocol.control.WorkerDescriptor;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,7 +31,11 @@ final class BackupHolders {
     /** Helps only if two machines have one name. */
     SAME_MACHINE_OTHER_ZONE,
     SAME_MACHINE,
-    SAME_MACHINE_DRAINING_OR_FAILED
+    SAME_MACHINE_DRAINING_OR_FAILED;
+
+    boolean isOtherMachine() {
+      return compareTo(FAILED) <= 0;
+    }
   }
 
   /** The number of holders over which one worker's key groups are spread. */
@@ -52,10 +59,13 @@ final class BackupHolders {
   private static final int OWNER_COST = 4;
 
   /** The same for what it has from the owner's machine, and what its machine has from the owner. */
-  private static final int MACHINE_COST = 2;
+  private static final int MACHINE_COST = 8;
 
   /** All weights sum to 1, so this exceeds any other cost. */
   private static final int EXCESS_HOLDER_COST = 100;
+
+  private static final Comparator<Holder> LIGHTEST_FIRST =
+      Comparator.comparingDouble(Holder::getWeight).thenComparingInt(holder -> holder.order);
 
   static final class Holder {
     final WorkerDescriptor worker;
@@ -72,6 +82,10 @@ final class BackupHolders {
       this.machineIndex = machineIndex;
       this.capacityBytes = capacityBytes;
       this.bytes = bytes;
+    }
+
+    boolean sharesMachine(Holder other) {
+      return machineIndex == other.machineIndex;
     }
 
     double getWeight() {
@@ -94,10 +108,9 @@ final class BackupHolders {
 
   private final Map<Long, Holder> holders = new LinkedHashMap<>();
   private final Map<String, Integer> machineIndexes = new HashMap<>();
+  private final Map<String, List<Holder>> holdersByMachine = new HashMap<>();
   private final Set<String> zones = new HashSet<>();
-  private final NavigableSet<Holder> lightestFirst =
-      new TreeSet<>(
-          Comparator.comparingDouble(Holder::getWeight).thenComparingInt(holder -> holder.order));
+  private final NavigableSet<Holder> lightestFirst = new TreeSet<>(LIGHTEST_FIRST);
   private final double[] machineWeightByHolder;
   private final double[] ownerWeightByHolder;
   private final double[] ownerWeightByMachine;
@@ -117,15 +130,16 @@ final class BackupHolders {
     WorkerDescriptor worker = allocation.worker;
     machineIndexes.putIfAbsent(worker.getMachine(), machineIndexes.size());
     zones.add(worker.getZone());
-    holders.put(
-        worker.getIncarnation(),
+    var holder =
         new Holder(
             worker,
             holders.size(),
             machineIndexes.getOrDefault(worker.getMachine(), 0),
             allocation.capacityBytes
                 * (worker.getStateCapacityBytes() == 0 ? DERIVED_CAPACITY_FACTOR : 1),
-            allocation.bytes));
+            allocation.bytes);
+    holders.put(worker.getIncarnation(), holder);
+    holdersByMachine.computeIfAbsent(worker.getMachine(), _ -> new ArrayList<>()).add(holder);
   }
 
   int getSpreadCount() {
@@ -188,15 +202,33 @@ final class BackupHolders {
     ownerWeightByMachine[holder.machineIndex] += weight;
   }
 
-  /** Returns the best holder that can accept {@code bytes}, or null. */
-  @Nullable Holder selectHolder(WorkerDescriptor owner, Tier tier, double bytes) {
+  /** Returns the best holder in {@code tier} that {@code isSuitable}, or null. */
+  @Nullable Holder selectHolder(WorkerDescriptor owner, Tier tier, Predicate<Holder> isSuitable) {
+    return selectAmong(lightestFirst, owner, tier, isSuitable);
+  }
+
+  /** Like {@link #selectHolder}, among the holders on {@code machines}. */
+  @Nullable Holder selectHolderOn(
+      Set<String> machines, WorkerDescriptor owner, Tier tier, Predicate<Holder> isSuitable) {
+    List<Holder> candidates = new ArrayList<>();
+    machines.forEach(
+        machine -> candidates.addAll(holdersByMachine.getOrDefault(machine, List.of())));
+    candidates.sort(LIGHTEST_FIRST);
+    return selectAmong(candidates, owner, tier, isSuitable);
+  }
+
+  private @Nullable Holder selectAmong(
+      Iterable<Holder> sortedCandidates,
+      WorkerDescriptor owner,
+      Tier tier,
+      Predicate<Holder> isSuitable) {
     if (isEmptyZoneTier(owner, tier)) {
       return null;
     }
     double newHolderCost = ownerHolderCount < getMaxCountPerOwner() ? 0 : EXCESS_HOLDER_COST;
     Holder best = null;
     double bestCost = Double.POSITIVE_INFINITY;
-    for (Holder holder : lightestFirst) {
+    for (Holder holder : sortedCandidates) {
       if (holder.weight >= bestCost) {
         break;
       }
@@ -206,7 +238,7 @@ final class BackupHolders {
               + MACHINE_COST * machineWeightByHolder[holder.order]
               + OWNER_COST * ownerWeightByHolder[holder.order]
               + MACHINE_COST * ownerWeightByMachine[holder.machineIndex];
-      if (cost < bestCost && holder.canAccept(bytes) && findTier(owner, holder) == tier) {
+      if (cost < bestCost && isSuitable.test(holder) && findTier(owner, holder) == tier) {
         best = holder;
         bestCost = cost;
       }

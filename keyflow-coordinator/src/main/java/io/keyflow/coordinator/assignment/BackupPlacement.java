@@ -5,62 +5,60 @@ import io.keyflow.protocol.control.BackupTarget;
 import io.keyflow.protocol.control.ReplicationAcknowledgement;
 import io.keyflow.protocol.metadata.Holding;
 import io.keyflow.protocol.metadata.ReplicatedCheckpoint;
-import io.keyflow.routing.KeyGroups;
-import java.util.Arrays;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 
-/** The worker that should back up each key group, and each member's output. Immutable. */
+/**
+ * The workers that should back up each key group, and each member's output. Workers are
+ * incarnations. Immutable.
+ */
 public final class BackupPlacement {
-  public static final BackupPlacement NONE =
-      new BackupPlacement(new long[KeyGroups.COUNT], Map.of(), Map.of());
+  public static final BackupPlacement NONE = new BackupPlacement(Map.of(), Map.of(), Map.of());
 
-  private final long[] holderByKeyGroup;
-  private final Map<Long, Long> outputHolderByOwner;
+  private final Map<Integer, List<Long>> holdersByKeyGroup;
+  private final Map<Long, List<Long>> outputHoldersByOwner;
   private final Map<Long, List<BackupTarget>> targetsByOwner;
 
   BackupPlacement(
-      long[] holderByKeyGroup,
-      Map<Long, Long> outputHolderByOwner,
+      Map<Integer, List<Long>> holdersByKeyGroup,
+      Map<Long, List<Long>> outputHoldersByOwner,
       Map<Long, List<BackupTarget>> targetsByOwner) {
-    this.holderByKeyGroup = holderByKeyGroup;
-    this.outputHolderByOwner = outputHolderByOwner;
+    this.holdersByKeyGroup = holdersByKeyGroup;
+    this.outputHoldersByOwner = outputHoldersByOwner;
     this.targetsByOwner = targetsByOwner;
   }
 
   /** Returns the backups that {@code checkpoint} has, as the predecessor of a new placement. */
   public static BackupPlacement fromCheckpoint(ReplicatedCheckpoint checkpoint) {
-    long[] holderByKeyGroup = new long[KeyGroups.COUNT];
-    Map<Long, Long> outputHolderByOwner = new HashMap<>();
+    Map<Integer, List<Long>> holdersByKeyGroup = new HashMap<>();
+    Map<Long, List<Long>> outputHoldersByOwner = new HashMap<>();
     for (Holding holding : checkpoint.getHoldingsList()) {
       for (ReplicationAcknowledgement.Backup backup : holding.getBackupsList()) {
-        KeyGroupSets.fillEntries(
-            holderByKeyGroup, backup.getKeyGroups(), backup.getHolderIncarnation());
+        long holder = backup.getHolderIncarnation();
+        for (int keyGroup : KeyGroupSets.decode(backup.getKeyGroups()).stream().toArray()) {
+          holdersByKeyGroup.computeIfAbsent(keyGroup, _ -> new ArrayList<>()).add(holder);
+        }
         if (backup.getHoldsOutput()) {
-          outputHolderByOwner.put(holding.getIncarnation(), backup.getHolderIncarnation());
+          outputHoldersByOwner
+              .computeIfAbsent(holding.getIncarnation(), _ -> new ArrayList<>())
+              .add(holder);
         }
       }
     }
-    return new BackupPlacement(holderByKeyGroup, outputHolderByOwner, Map.of());
+    return new BackupPlacement(holdersByKeyGroup, outputHoldersByOwner, Map.of());
   }
 
-  public List<BackupTarget> getTargets(long ownerIncarnation) {
-    return targetsByOwner.getOrDefault(ownerIncarnation, List.of());
+  public List<BackupTarget> getTargets(long owner) {
+    return targetsByOwner.getOrDefault(owner, List.of());
   }
 
-  /** Returns the number of key groups that have a holder. */
-  public int countBackups() {
-    return (int) Arrays.stream(holderByKeyGroup).filter(holder -> holder != 0).count();
+  List<Long> getHolders(int keyGroup) {
+    return holdersByKeyGroup.getOrDefault(keyGroup, List.of());
   }
 
-  /** Returns the holder's incarnation, or 0. */
-  long getHolder(int keyGroup) {
-    return holderByKeyGroup[keyGroup];
-  }
-
-  /** Returns the holder's incarnation, or 0. */
-  long getOutputHolder(long ownerIncarnation) {
-    return outputHolderByOwner.getOrDefault(ownerIncarnation, 0L);
+  List<Long> getOutputHolders(long owner) {
+    return outputHoldersByOwner.getOrDefault(owner, List.of());
   }
 }

@@ -11,6 +11,7 @@ import io.keyflow.routing.KeyGroups;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.LongPredicate;
@@ -19,9 +20,9 @@ import java.util.function.LongPredicate;
  * The holders that a handoff needs before its barrier, so that every key group stays protected
  * (M7).
  *
- * <p>A key group that moves, or whose holder leaves, gets its future holder from its present owner.
- * That holder can be the present owner itself. The future owner is told of the same holder, and
- * continues its copy from the barrier on. Immutable.
+ * <p>A key group that moves, or whose holder leaves, gets its future holders from its present
+ * owner. One of them can be the present owner itself. The future owner is told of the same holders,
+ * and continues their copies from the barrier on. Immutable.
  */
 public final class BackupTransition {
   public static final BackupTransition NONE = new BackupTransition(BackupPlacement.NONE, _ -> true);
@@ -60,38 +61,40 @@ public final class BackupTransition {
       }
     }
 
-    long[] holderByKeyGroup = new long[KeyGroups.COUNT];
-    Map<Long, Long> outputHolderByOwner = new HashMap<>();
+    Map<Integer, List<Long>> holdersByKeyGroup = new HashMap<>();
+    Map<Long, List<Long>> outputHoldersByOwner = new HashMap<>();
     var transition =
         new BackupTransition(
-            new BackupPlacement(holderByKeyGroup, outputHolderByOwner, Map.of()),
+            new BackupPlacement(holdersByKeyGroup, outputHoldersByOwner, Map.of()),
             remaining::contains);
     long[] owners = indexOwners(current);
     long[] futureOwners = indexOwners(target);
     for (int keyGroup = 0; keyGroup < KeyGroups.COUNT; keyGroup++) {
       boolean moves = owners[keyGroup] != futureOwners[keyGroup];
-      long presentHolder = present.getHolder(keyGroup);
-      boolean isReplanned = moves || !remaining.contains(presentHolder);
-      long holder = isReplanned ? future.getHolder(keyGroup) : presentHolder;
-      holderByKeyGroup[keyGroup] = holder;
-      if (holder != 0 && moves) {
-        getOrCreateSet(transition.addedByOwner, futureOwners[keyGroup])
-            .addKeyGroup(holder, keyGroup);
-      }
-      if (holder != 0
-          && (keyGroupsOnLeavingHolders.get(keyGroup) || (isReplanned && presentHolder != 0))) {
-        getOrCreateSet(transition.requiredByOwner, owners[keyGroup]).addKeyGroup(holder, keyGroup);
+      List<Long> presentHolders = present.getHolders(keyGroup);
+      boolean isReplanned = moves || !areRemaining(presentHolders, remaining);
+      List<Long> holders = isReplanned ? future.getHolders(keyGroup) : presentHolders;
+      holdersByKeyGroup.put(keyGroup, holders);
+      for (long holder : holders) {
+        if (moves) {
+          getOrCreateSet(transition.addedByOwner, futureOwners[keyGroup])
+              .addKeyGroup(holder, keyGroup);
+        }
+        if (keyGroupsOnLeavingHolders.get(keyGroup) || (isReplanned && !presentHolders.isEmpty())) {
+          getOrCreateSet(transition.requiredByOwner, owners[keyGroup])
+              .addKeyGroup(holder, keyGroup);
+        }
       }
     }
     Set<Long> presentOwners = AssignmentUpdates.indexByIncarnation(current).keySet();
     for (long owner : remaining) {
-      long presentHolder = present.getOutputHolder(owner);
-      long holder =
-          remaining.contains(presentHolder) ? presentHolder : future.getOutputHolder(owner);
-      outputHolderByOwner.put(owner, holder);
-      if (holder != 0) {
-        boolean isRequired =
-            presentOwners.contains(owner) && ownersWithLeavingOutputHolder.contains(owner);
+      List<Long> presentHolders = present.getOutputHolders(owner);
+      List<Long> holders =
+          areRemaining(presentHolders, remaining) ? presentHolders : future.getOutputHolders(owner);
+      outputHoldersByOwner.put(owner, holders);
+      boolean isRequired =
+          presentOwners.contains(owner) && ownersWithLeavingOutputHolder.contains(owner);
+      for (long holder : holders) {
         getOrCreateSet(isRequired ? transition.requiredByOwner : transition.addedByOwner, owner)
             .addOutput(holder);
       }
@@ -135,6 +138,10 @@ public final class BackupTransition {
     onLeavingHolders.removeCoveredBy(required);
     required.addAll(unlisted.selectCoveredBy(onLeavingHolders));
     return required;
+  }
+
+  private static boolean areRemaining(List<Long> holders, Set<Long> remaining) {
+    return !holders.isEmpty() && remaining.containsAll(holders);
   }
 
   private static BackupSet getOrCreateSet(Map<Long, BackupSet> setsByOwner, long owner) {

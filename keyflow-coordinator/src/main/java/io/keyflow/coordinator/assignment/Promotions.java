@@ -6,7 +6,10 @@ import io.keyflow.protocol.assignment.KeyGroupSets;
 import io.keyflow.protocol.control.Assignment;
 import io.keyflow.protocol.control.WorkerAssignment;
 import io.keyflow.protocol.control.WorkerDescriptor;
+import io.keyflow.routing.KeyGroupRange;
+import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -14,6 +17,9 @@ import java.util.Optional;
 
 /** Gives each key group to a worker that holds it at the replicated checkpoint (M4). */
 final class Promotions {
+  private static final Comparator<BitSet> LARGEST_FIRST =
+      Comparator.comparingInt(BitSet::cardinality).reversed();
+
   private Promotions() {}
 
   /**
@@ -31,16 +37,22 @@ final class Promotions {
         keyGroupsByWorker.put(worker.getIncarnation(), new BitSet());
       }
     }
+    List<KeyGroupRange> lostRanges = new ArrayList<>();
     for (int start = 0, end = 1; start < keyGroupCount; start = end++) {
       while (end < keyGroupCount && replicas.haveSameHolders(start, end)) {
         end++;
       }
-      BitSet keyGroups =
-          keyGroupsByWorker.get(replicas.findHolder(start, keyGroupsByWorker::containsKey));
-      if (keyGroups == null) {
+      BitSet owned = keyGroupsByWorker.get(replicas.getOwner(start));
+      if (owned == null) {
+        lostRanges.add(new KeyGroupRange(start, end));
+      } else {
+        owned.set(start, end);
+      }
+    }
+    for (KeyGroupRange range : lostRanges) {
+      if (!divideRange(range, replicas.listBackups(range.start()), keyGroupsByWorker)) {
         return Optional.empty();
       }
-      keyGroups.set(start, end);
     }
     Map<Long, BitSet> owners = new HashMap<>(keyGroupsByWorker);
     owners.values().removeIf(BitSet::isEmpty);
@@ -59,5 +71,31 @@ final class Promotions {
       }
     }
     return Optional.of(promoted.build()).filter(replicas::canRestore);
+  }
+
+  /**
+   * Gives each surviving backup an equal part, so that a second backup does not double the load of
+   * a holder. Returns false if none survives.
+   */
+  private static boolean divideRange(
+      KeyGroupRange range, List<Long> backups, Map<Long, BitSet> keyGroupsByWorker) {
+    List<BitSet> heirs = new ArrayList<>();
+    for (long backup : backups) {
+      BitSet keyGroups = keyGroupsByWorker.get(backup);
+      if (keyGroups != null) {
+        heirs.add(keyGroups);
+      }
+    }
+    // The last part has the remainder.
+    heirs.sort(LARGEST_FIRST);
+    int size = range.end() - range.start();
+    for (int index = 0; index < heirs.size(); index++) {
+      heirs
+          .get(index)
+          .set(
+              range.start() + size * index / heirs.size(),
+              range.start() + size * (index + 1) / heirs.size());
+    }
+    return !heirs.isEmpty();
   }
 }

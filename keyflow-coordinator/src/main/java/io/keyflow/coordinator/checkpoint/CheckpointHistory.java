@@ -4,8 +4,8 @@ import static java.util.Objects.requireNonNull;
 
 import io.keyflow.coordinator.leader.LeaderContext;
 import io.keyflow.coordinator.membership.WorkerSession;
+import io.keyflow.coordinator.metadata.BackupCoverage;
 import io.keyflow.coordinator.metadata.MetadataQueries;
-import io.keyflow.coordinator.metadata.ReplicaIndex;
 import io.keyflow.coordinator.status.CheckpointStatus;
 import io.keyflow.protocol.metadata.CompletedCheckpoint;
 import io.keyflow.protocol.metadata.ReplicatedCheckpoint;
@@ -69,7 +69,7 @@ final class CheckpointHistory {
             "worker_count", checkpoint.getHoldingsCount(),
             "unprotected_key_group_count",
                 context.getConfig().keyGroupCount()
-                    - ReplicaIndex.countBackups(context.getMetadata()),
+                    - new BackupCoverage(context.getMetadata()).countKeyGroups(1),
             "duration_ms",
                 Math.max(0, context.getWallMillis() - checkpoint.getTriggerTimeMillis())));
   }

@@ -1,9 +1,11 @@
 package io.keyflow.coordinator.metadata;
 
+import static java.util.Objects.requireNonNull;
+
 import io.keyflow.protocol.assignment.AssignmentUpdates;
 import io.keyflow.protocol.assignment.KeyGroupSets;
 import io.keyflow.protocol.control.Assignment;
-import io.keyflow.protocol.control.ReplicationAcknowledgement;
+import io.keyflow.protocol.control.ReplicationAcknowledgement.Backup;
 import io.keyflow.protocol.control.WorkerAssignment;
 import io.keyflow.protocol.control.WorkerDescriptor;
 import io.keyflow.protocol.manifest.KeyGroupSet;
@@ -14,15 +16,12 @@ import io.keyflow.routing.KeyGroupRange;
 import io.keyflow.routing.KeyGroups;
 import java.util.ArrayList;
 import java.util.BitSet;
-import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
-import java.util.function.BiPredicate;
 import java.util.function.LongPredicate;
-import java.util.stream.Collectors;
 
 /**
  * Which worker holds each part of the latest replicated checkpoint, according to the log (M4).
@@ -33,7 +32,7 @@ public final class ReplicaIndex {
   private final ReplicatedCheckpoint checkpoint;
   private final long[] ownerByKeyGroup = new long[KeyGroups.COUNT];
 
-  /** Entry {@code n} has the nth backup of each key group, of which a move has several (M7). */
+  /** Entry {@code n} has the nth backup of each key group, of which a move adds some (M7). */
   private final List<long[]> backupTables = new ArrayList<>();
 
   /** The workers that have passed the checkpoint's barrier, and have been members ever since. */
@@ -47,7 +46,7 @@ public final class ReplicaIndex {
         participants.add(holding.getIncarnation());
       }
       KeyGroupSets.fillEntries(ownerByKeyGroup, holding.getKeyGroups(), holding.getIncarnation());
-      for (ReplicationAcknowledgement.Backup backup : holding.getBackupsList()) {
+      for (Backup backup : holding.getBackupsList()) {
         for (KeyGroupRange range : KeyGroupSets.listRanges(backup.getKeyGroups())) {
           for (int keyGroup = range.start(); keyGroup < range.end(); keyGroup++) {
             addBackup(keyGroup, backup.getHolderIncarnation());
@@ -84,63 +83,6 @@ public final class ReplicaIndex {
                     && holding.getLastOutputCheckpointId() > durableId);
   }
 
-  /**
-   * Returns the number of key groups that have a backup from which they can be restored. One on the
-   * owner's machine counts only if the job has no other machine.
-   */
-  public static int countProtectedKeyGroups(ClusterMetadata metadata) {
-    return isCurrent(metadata) ? countBackups(metadata) : 0;
-  }
-
-  /** Like {@link #countProtectedKeyGroups}, but on any machine. */
-  public static int countPromotableKeyGroups(ClusterMetadata metadata) {
-    return isCurrent(metadata)
-        ? collectProtectedKeyGroups(metadata.getReplicatedCheckpoint()).cardinality()
-        : 0;
-  }
-
-  /** Like {@link #countProtectedKeyGroups}, even if the checkpoint is not current. */
-  public static int countBackups(ClusterMetadata metadata) {
-    Map<Long, String> machines = new HashMap<>();
-    for (WorkerAssignment share : metadata.getAttempt().getAssignment().getWorkersList()) {
-      machines.put(share.getWorker().getIncarnation(), share.getWorker().getMachine());
-    }
-    boolean hasOneMachine = Set.copyOf(machines.values()).size() == 1;
-    return collectProtectedKeyGroups(
-            metadata.getReplicatedCheckpoint(),
-            (owner, holder) ->
-                hasOneMachine
-                    || !machines.containsKey(owner)
-                    || !Objects.equals(machines.get(owner), machines.get(holder)))
-        .cardinality();
-  }
-
-  /** A copy on the owner itself, or on a worker that is still joining, cannot be promoted. */
-  public static BitSet collectProtectedKeyGroups(ReplicatedCheckpoint checkpoint) {
-    return collectProtectedKeyGroups(checkpoint, (_, _) -> true);
-  }
-
-  private static BitSet collectProtectedKeyGroups(
-      ReplicatedCheckpoint checkpoint, BiPredicate<Long, Long> acceptsOwnerAndHolder) {
-    Set<Long> participants =
-        checkpoint.getHoldingsList().stream()
-            .map(Holding::getIncarnation)
-            .collect(Collectors.toSet());
-    var keyGroups = new BitSet();
-    for (Holding holding : checkpoint.getHoldingsList()) {
-      for (ReplicationAcknowledgement.Backup backup : holding.getBackupsList()) {
-        long holder = backup.getHolderIncarnation();
-        if (holder != holding.getIncarnation()
-            && participants.contains(holder)
-            && acceptsOwnerAndHolder.test(holding.getIncarnation(), holder)) {
-          KeyGroupSets.listRanges(backup.getKeyGroups())
-              .forEach(range -> keyGroups.set(range.start(), range.end()));
-        }
-      }
-    }
-    return keyGroups;
-  }
-
   public long getOwner(int keyGroup) {
     return ownerByKeyGroup[keyGroup];
   }
@@ -160,9 +102,15 @@ public final class ReplicaIndex {
     return holder;
   }
 
-  /** Returns the backup that would be promoted if only the owner were lost. */
-  public long getBackup(int keyGroup) {
-    return findHolder(keyGroup, holder -> holder != getOwner(keyGroup));
+  /** Returns the participants that hold a backup of the key group, without its owner. */
+  public List<Long> listBackups(int keyGroup) {
+    List<Long> backups = new ArrayList<>();
+    for (long[] table : backupTables) {
+      if (table[keyGroup] != getOwner(keyGroup) && isParticipant(table[keyGroup])) {
+        backups.add(table[keyGroup]);
+      }
+    }
+    return backups;
   }
 
   /** Returns whether two key groups have the same owner and the same backups. */
@@ -185,7 +133,7 @@ public final class ReplicaIndex {
     for (Holding holding : checkpoint.getHoldingsList()) {
       if (hasNonDurableOutput(holding)
           && !members.contains(holding.getIncarnation())
-          && findAdopter(holding, members) == 0) {
+          && listOutputBackups(holding, members).isEmpty()) {
         return false;
       }
     }
@@ -220,17 +168,14 @@ public final class ReplicaIndex {
     for (Holding holding : checkpoint.getHoldingsList()) {
       WorkerAssignment share = members.get(holding.getIncarnation());
       if (share != null) {
-        restored.addHoldings(retainBackups(holding, share.getKeyGroups(), members.keySet()));
+        restored.addHoldings(restoreHolding(holding, share.getKeyGroups(), members.keySet()));
       } else if (hasNonDurableOutput(holding)) {
         restored.addHoldings(
             Holding.newBuilder()
                 .setIncarnation(holding.getIncarnation())
                 .setDeparted(true)
                 .setLastOutputCheckpointId(holding.getLastOutputCheckpointId())
-                .addBackups(
-                    ReplicationAcknowledgement.Backup.newBuilder()
-                        .setHolderIncarnation(findAdopter(holding, members.keySet()))
-                        .setHoldsOutput(true)));
+                .addAllBackups(listOutputBackups(holding, members.keySet())));
       }
     }
     return restored.build();
@@ -247,25 +192,42 @@ public final class ReplicaIndex {
     backupTables.get(index)[keyGroup] = holder;
   }
 
-  private static Holding retainBackups(Holding holding, KeyGroupSet owned, Set<Long> members) {
-    boolean isUnchanged = owned.equals(holding.getKeyGroups());
-    Holding.Builder retained = holding.toBuilder().setKeyGroups(owned).clearBackups();
-    for (ReplicationAcknowledgement.Backup backup : holding.getBackupsList()) {
-      KeyGroupSet keyGroups =
-          isUnchanged ? backup.getKeyGroups() : intersect(backup.getKeyGroups(), owned);
-      if (members.contains(backup.getHolderIncarnation())
-          && (keyGroups.getRunsCount() > 0 || backup.getHoldsOutput())) {
-        retained.addBackups(
-            isUnchanged ? backup : backup.toBuilder().setKeyGroups(keyGroups).build());
+  /** A promoted key group keeps its other backups, so that it survives a second loss (M10). */
+  private Holding restoreHolding(Holding holding, KeyGroupSet owned, Set<Long> members) {
+    Holding.Builder restored = holding.toBuilder().setKeyGroups(owned).clearBackups();
+    if (owned.equals(holding.getKeyGroups())) {
+      for (Backup backup : holding.getBackupsList()) {
+        if (members.contains(backup.getHolderIncarnation())
+            && (backup.getKeyGroups().getRunsCount() > 0 || backup.getHoldsOutput())) {
+          restored.addBackups(backup);
+        }
+      }
+      return restored.build();
+    }
+    Map<Long, BitSet> keyGroupsByHolder = new LinkedHashMap<>();
+    Set<Long> outputHolders = new HashSet<>();
+    for (Backup backup : listOutputBackups(holding, members)) {
+      outputHolders.add(backup.getHolderIncarnation());
+      keyGroupsByHolder.put(backup.getHolderIncarnation(), new BitSet());
+    }
+    for (KeyGroupRange range : KeyGroupSets.listRanges(owned)) {
+      for (int keyGroup = range.start(); keyGroup < range.end(); keyGroup++) {
+        for (long holder : listBackups(keyGroup)) {
+          if (holder != holding.getIncarnation() && members.contains(holder)) {
+            keyGroupsByHolder.putIfAbsent(holder, new BitSet());
+            requireNonNull(keyGroupsByHolder.get(holder)).set(keyGroup);
+          }
+        }
       }
     }
-    return retained.build();
-  }
-
-  private static KeyGroupSet intersect(KeyGroupSet first, KeyGroupSet second) {
-    BitSet keyGroups = KeyGroupSets.decode(first);
-    keyGroups.and(KeyGroupSets.decode(second));
-    return KeyGroupSets.encode(keyGroups);
+    for (Map.Entry<Long, BitSet> entry : keyGroupsByHolder.entrySet()) {
+      restored.addBackups(
+          Backup.newBuilder()
+              .setHolderIncarnation(entry.getKey())
+              .setKeyGroups(KeyGroupSets.encode(entry.getValue()))
+              .setHoldsOutput(outputHolders.contains(entry.getKey())));
+    }
+    return restored.build();
   }
 
   private boolean hasNonDurableOutput(Holding holding) {
@@ -273,12 +235,14 @@ public final class ReplicaIndex {
         > MetadataQueries.getDurableCheckpointId(metadata).value();
   }
 
-  private static long findAdopter(Holding holding, Set<Long> members) {
-    for (ReplicationAcknowledgement.Backup backup : holding.getBackupsList()) {
+  /** The first of them adopts the output of a worker that has departed. */
+  private static List<Backup> listOutputBackups(Holding holding, Set<Long> members) {
+    List<Backup> backups = new ArrayList<>();
+    for (Backup backup : holding.getBackupsList()) {
       if (backup.getHoldsOutput() && members.contains(backup.getHolderIncarnation())) {
-        return backup.getHolderIncarnation();
+        backups.add(backup.toBuilder().clearKeyGroups().build());
       }
     }
-    return 0;
+    return backups;
   }
 }

@@ -2,6 +2,7 @@ package io.keyflow.coordinator.replication;
 
 import io.keyflow.coordinator.assignment.AssignmentPlanner;
 import io.keyflow.coordinator.assignment.BackupConstraints;
+import io.keyflow.coordinator.assignment.BackupConstraints.OptionalMoves;
 import io.keyflow.coordinator.assignment.BackupPlacement;
 import io.keyflow.coordinator.assignment.BackupTransition;
 import io.keyflow.coordinator.balance.LoadMonitor;
@@ -135,7 +136,11 @@ public final class BackupController implements LeaderComponent {
   public void collectWaitReasons(List<WaitReason> reasons) {
     if (sentInput != null) {
       ProtectionReport.collectWaitReasons(
-          context.getMetadata(), membership, plan.placement(), reasons);
+          context.getMetadata(),
+          context.getConfig().checkpoint().backupCount(),
+          membership,
+          plan.placement(),
+          reasons);
     }
   }
 
@@ -164,15 +169,28 @@ public final class BackupController implements LeaderComponent {
     AssignmentPlanner planner = load.createPlanner(membership.getWorkers());
     BackupPlacement previous = selectPredecessor(input);
     Set<Long> newOwners = AssignmentUpdates.indexByIncarnation(context.getAssignment()).keySet();
-    boolean haveWorkersJoined = !owners.containsAll(newOwners);
+    OptionalMoves moves = selectOptionalMoves(input, !owners.containsAll(newOwners));
+    int backupCount = context.getConfig().checkpoint().backupCount();
     owners = newOwners;
     context.callBlocking(
-        () -> createPlan(planner, metadata, input, previous, haveWorkersJoined),
+        () -> createPlan(planner, metadata, input, previous, backupCount, moves),
         planned -> recordPlan(input, planned),
         failure -> {
           throw new IllegalStateException(
               "Cannot place the backups of epoch " + input.epoch().value(), failure);
         });
+  }
+
+  /** A move to a partner machine competes with no other seed, so it waits for a periodic plan. */
+  private OptionalMoves selectOptionalMoves(PlanInput input, boolean haveWorkersJoined) {
+    if (haveWorkersJoined) {
+      return OptionalMoves.EXCESS_SHARES;
+    }
+    return input.equals(placedInput)
+            && !context.getMetadata().hasHandoff()
+            && sender.countUnlistedCopies() == 0
+        ? OptionalMoves.TO_PARTNERS
+        : OptionalMoves.NONE;
   }
 
   private BackupPlacement selectPredecessor(PlanInput input) {
@@ -186,16 +204,18 @@ public final class BackupController implements LeaderComponent {
       ClusterMetadata metadata,
       PlanInput input,
       BackupPlacement previous,
-      boolean haveWorkersJoined) {
+      int backupCount,
+      OptionalMoves moves) {
     Assignment current = metadata.getAttempt().getAssignment();
     BackupPlacement present =
         planner.planBackups(
             new BackupConstraints(
                 current,
+                backupCount,
                 input.leavingWorkers(),
                 input.drainingHolders(),
                 input.failedHoldersByOwner(),
-                haveWorkersJoined),
+                moves),
             previous);
     if (input.handoffEpoch() == 0) {
       return new Plan(present, BackupTransition.NONE);
@@ -214,7 +234,13 @@ public final class BackupController implements LeaderComponent {
     }
     BackupPlacement future =
         planner.planBackups(
-            new BackupConstraints(target, List.of(), input.drainingHolders(), failedHolders, false),
+            new BackupConstraints(
+                target,
+                backupCount,
+                List.of(),
+                input.drainingHolders(),
+                failedHolders,
+                OptionalMoves.NONE),
             present);
     return new Plan(present, BackupTransition.planTransition(metadata, present, future));
   }

@@ -24,7 +24,8 @@ import org.jspecify.annotations.Nullable;
  * Turns a placement into each worker's {@link BackupPlan}, and compares it with the replicated
  * checkpoint.
  *
- * <p>Invariant (M7): a holder stays in a plan until a completed checkpoint lists its replacement.
+ * <p>Invariant (M7): a holder stays in a plan until a completed checkpoint lists all that replace
+ * it.
  *
  * <p>Thread ownership: the control thread.
  */
@@ -220,7 +221,9 @@ final class BackupPlanSender {
       backups.addAll(BackupSet.fromTargets(plan.targets));
       backups.addAll(listed);
     }
-    backups.removeCoveredBy(placed.subtract(unlisted));
+    BackupSet complete = placed.subtract(unlisted);
+    complete.removeCoveredBy(unlisted);
+    backups.removeCoveredBy(complete);
     backups.removeHolders(
         holder ->
             holder == owner

@@ -3,7 +3,7 @@ package io.keyflow.coordinator.replication;
 import io.keyflow.coordinator.assignment.BackupPlacement;
 import io.keyflow.coordinator.membership.Membership;
 import io.keyflow.coordinator.membership.WorkerSession;
-import io.keyflow.coordinator.metadata.ReplicaIndex;
+import io.keyflow.coordinator.metadata.BackupCoverage;
 import io.keyflow.coordinator.status.WaitReason;
 import io.keyflow.protocol.assignment.KeyGroupSets;
 import io.keyflow.protocol.control.BackupTarget;
@@ -13,7 +13,10 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
 
-/** Names the key groups that stay without a backup, unlike those that only wait for a seed (M9). */
+/**
+ * Names the key groups that stay without their backups, unlike those that only wait for a seed
+ * (M9).
+ */
 final class ProtectionReport {
   private static final int MAX_REPORTED_OWNER_COUNT = 10;
   private static final int MAX_RANGES_LENGTH = 100;
@@ -22,29 +25,43 @@ final class ProtectionReport {
 
   static void collectWaitReasons(
       ClusterMetadata metadata,
+      int backupCount,
       Membership membership,
       BackupPlacement placement,
       List<WaitReason> reasons) {
     // A job on one worker has no backups by design.
-    if (metadata.getAttempt().getAssignment().getWorkersCount() > 1) {
-      BitSet protectedKeyGroups =
-          ReplicaIndex.collectProtectedKeyGroups(metadata.getReplicatedCheckpoint());
-      membership.getMembers().stream()
-          .flatMap(owner -> findReason(membership, owner, placement, protectedKeyGroups).stream())
-          .limit(MAX_REPORTED_OWNER_COUNT)
-          .forEach(reasons::add);
+    if (metadata.getAttempt().getAssignment().getWorkersCount() <= 1) {
+      return;
     }
+    var coverage = new BackupCoverage(metadata);
+    BitSet promotable = coverage.collectPromotableKeyGroups();
+    int possibleCount = coverage.limitBackupCount(backupCount);
+    BitSet complete = possibleCount == 1 ? promotable : coverage.collectKeyGroups(possibleCount);
+    membership.getMembers().stream()
+        .flatMap(
+            owner ->
+                findReason(membership, owner, placement, promotable, 1)
+                    .or(() -> findReason(membership, owner, placement, complete, possibleCount))
+                    .stream())
+        .limit(MAX_REPORTED_OWNER_COUNT)
+        .forEach(reasons::add);
   }
 
+  /** {@code protectedKeyGroups} are those that have {@code backupCount} backups. */
   private static Optional<WaitReason> findReason(
       Membership membership,
       WorkerSession owner,
       BackupPlacement placement,
-      BitSet protectedKeyGroups) {
+      BitSet protectedKeyGroups,
+      int backupCount) {
     BitSet unprotected = KeyGroupSets.decode(membership.getAssignment(owner).getKeyGroups());
     unprotected.andNot(protectedKeyGroups);
+    if (unprotected.isEmpty()) {
+      return Optional.empty();
+    }
     List<String> failedHolders = new ArrayList<>();
     List<String> fullHolders = new ArrayList<>();
+    List<BitSet> workingBackups = new ArrayList<>();
     for (BackupTarget target : placement.getTargets(owner.getIncarnation())) {
       if (owner
           .getStatistics()
@@ -56,8 +73,13 @@ final class ProtectionReport {
                 .filter(holder -> holder.getStatistics().getLacksBackupMemory())
                 .isPresent();
         (lacksMemory ? fullHolders : failedHolders).add(target.getHolder().getName());
-      } else if (!unprotected.isEmpty()) {
-        unprotected.andNot(KeyGroupSets.decode(target.getKeyGroups()));
+      } else {
+        workingBackups.add(KeyGroupSets.decode(target.getKeyGroups()));
+      }
+    }
+    for (int keyGroup : unprotected.stream().toArray()) {
+      if (workingBackups.stream().filter(backup -> backup.get(keyGroup)).count() >= backupCount) {
+        unprotected.clear(keyGroup);
       }
     }
     if (unprotected.isEmpty()) {
@@ -68,13 +90,14 @@ final class ProtectionReport {
         new WaitReason(
             WaitReason.Code.BACKUP_UNAVAILABLE,
             owner.getName(),
-            "%d key groups of %s (%s) have no backup, because %s."
+            "%d key groups of %s (%s) have %s, because %s."
                 .formatted(
                     unprotected.cardinality(),
                     owner.getName(),
                     ranges.length() > MAX_RANGES_LENGTH
                         ? ranges.substring(0, ranges.lastIndexOf(',', MAX_RANGES_LENGTH)) + ",..."
                         : ranges,
+                    backupCount == 1 ? "no backup" : "fewer than %d backups".formatted(backupCount),
                     describeCause(failedHolders, fullHolders))));
   }
 

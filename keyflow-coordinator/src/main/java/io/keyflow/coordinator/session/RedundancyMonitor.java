@@ -5,8 +5,8 @@ import io.keyflow.coordinator.leader.LeaderComponent;
 import io.keyflow.coordinator.leader.LeaderContext;
 import io.keyflow.coordinator.leader.StepPhase;
 import io.keyflow.coordinator.membership.Membership;
+import io.keyflow.coordinator.metadata.BackupCoverage;
 import io.keyflow.coordinator.metadata.MetadataQueries;
-import io.keyflow.coordinator.metadata.ReplicaIndex;
 import io.keyflow.coordinator.replication.BackupController;
 import io.keyflow.coordinator.status.CoordinatorStatus;
 import io.keyflow.protocol.CoordinatorConfigurations;
@@ -56,19 +56,25 @@ final class RedundancyMonitor implements LeaderComponent {
         && (!context.getConfig().checkpoint().backups()
             || membership.getMembers().size() == 1
             || context.getLoop().hasElapsed(lastActivityNanos, SEEDING_START_TIMEOUT)
-            || countUnprotectedKeyGroups() == 0);
+            || countKeyGroupsWithoutPossibleBackups() == 0);
   }
 
   int countUnprotectedKeyGroups() {
-    return context.getConfig().keyGroupCount()
-        - ReplicaIndex.countProtectedKeyGroups(context.getMetadata());
+    return context.getConfig().keyGroupCount() - createCoverage().countKeyGroups(1);
+  }
+
+  /** Counts those that have fewer than {@code checkpoint.backup-count} backups. */
+  int countUnderprotectedKeyGroups() {
+    return context.getConfig().keyGroupCount() - createCoverage().countKeyGroups(getBackupCount());
   }
 
   List<CoordinatorStatus> listCoordinators() {
     return followerViews.listCoordinators();
   }
 
-  /** Returns each reason why the loss of one machine could need the store or end the quorum. */
+  /**
+   * Returns each reason why a tolerable loss of machines could need the store or end the quorum.
+   */
   List<String> describeGaps() {
     ClusterMetadata metadata = context.getMetadata();
     List<String> gaps = new ArrayList<>();
@@ -79,6 +85,10 @@ final class RedundancyMonitor implements LeaderComponent {
       gaps.add(
           "%d key groups have no backup%s."
               .formatted(unprotectedCount, describeMissingBackupCause()));
+    } else if (countKeyGroupsWithoutPossibleBackups() > 0) {
+      gaps.add(
+          "%d key groups have fewer backups than checkpoint.backup-count (%d)."
+              .formatted(countKeyGroupsWithoutPossibleBackups(), getBackupCount()));
     }
     if (metadata.hasHandoff()) {
       gaps.add("A handoff is in progress: %s.".formatted(metadata.getHandoff().getCause()));
@@ -123,13 +133,28 @@ final class RedundancyMonitor implements LeaderComponent {
 
   private String describeMissingBackupCause() {
     if (!context.getConfig().checkpoint().backups()) {
-      return ", because checkpoint.backups is false";
+      return ", because checkpoint.backups is false or checkpoint.backup-count is 0";
     }
-    if (ReplicaIndex.countPromotableKeyGroups(context.getMetadata())
-        > ReplicaIndex.countProtectedKeyGroups(context.getMetadata())) {
+    BackupCoverage coverage = createCoverage();
+    if (coverage.collectPromotableKeyGroups().cardinality() > coverage.countKeyGroups(1)) {
       return " on another machine. If this lasts, add machines or memory";
     }
     return membership.getMembers().size() == 1 ? ", because the job has only one worker" : "";
+  }
+
+  /** A cluster of too few machines for all backups must not block a rolling restart forever. */
+  private int countKeyGroupsWithoutPossibleBackups() {
+    BackupCoverage coverage = createCoverage();
+    return context.getConfig().keyGroupCount()
+        - coverage.countKeyGroups(coverage.limitBackupCount(getBackupCount()));
+  }
+
+  private BackupCoverage createCoverage() {
+    return BackupCoverage.ofCurrentCheckpoint(context.getMetadata());
+  }
+
+  private int getBackupCount() {
+    return context.getConfig().checkpoint().backupCount();
   }
 
   private boolean isOwnershipStable() {

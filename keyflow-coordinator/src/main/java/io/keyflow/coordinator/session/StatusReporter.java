@@ -115,6 +115,7 @@ final class StatusReporter {
         replicated.getCheckpointId(),
         checkpoints.getReplicatedCheckpointAgeMillis(),
         redundancy.countUnprotectedKeyGroups(),
+        redundancy.countUnderprotectedKeyGroups(),
         checkpoints.getSkippedReplicationCount(),
         MetadataQueries.getUnpublishedCheckpoints(metadata).stream()
             .mapToLong(checkpoint -> OutputQueries.countUnpublishedRecords(metadata, checkpoint))

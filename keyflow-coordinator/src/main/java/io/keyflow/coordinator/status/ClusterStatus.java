@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
  * @param completedCheckpointId the latest durable checkpoint
  * @param replicatedCheckpointId like its age, 0 if there is none
  * @param unprotectedKeyGroupCount those that have no backup at the replicated checkpoint
+ * @param underprotectedKeyGroupCount those that have fewer than {@code checkpoint.backup-count}
  * @param skippedReplicationCount the replicated checkpoints that this leader has skipped
  * @param sourceLagOutdated a worker or a source is silent, so {@code sourceLagRecords} lacks the
  *     input since
@@ -41,6 +42,7 @@ public record ClusterStatus(
     long replicatedCheckpointId,
     long replicatedCheckpointAgeMs,
     int unprotectedKeyGroupCount,
+    int underprotectedKeyGroupCount,
     long skippedReplicationCount,
     long unpublishedRecordCount,
     long sourceLagRecords,

@@ -25,7 +25,10 @@ function describeHeldKeys(status) {
 /** Each function returns a fact's text, and whether it needs attention. */
 const FACTS = {
   Redundancy: ({ redundancy_gaps: gaps }) => [gaps.join(" ") || "One machine can be lost", gaps.length > 0],
-  Backups: ({ unprotected_key_group_count: count }) => [count > 0 ? `${count} key groups have none` : "Every key group has one", count > 0],
+  Backups: ({ unprotected_key_group_count: count, underprotected_key_group_count: partialCount }) => {
+    if (count > 0) return [`${count} key groups have none`, true];
+    return partialCount > 0 ? [`${partialCount} key groups have too few`, true] : ["Every key group has one", false];
+  },
   "Durable checkpoint": (status) => [`${status.completed_checkpoint_id}, ${formatMillis(status.checkpoint_age_ms)} old`, false],
   Handoff: ({ handoff }) => [handoff ? `${handoff.phase}: ${handoff.cause}` : "None", Boolean(handoff)],
   "Held keys": describeHeldKeys,

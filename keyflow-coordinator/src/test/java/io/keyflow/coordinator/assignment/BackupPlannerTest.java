@@ -1,7 +1,17 @@
 package io.keyflow.coordinator.assignment;
 
+import static io.keyflow.coordinator.assignment.BackupFixtures.STATE_BYTES;
+import static io.keyflow.coordinator.assignment.BackupFixtures.assignEvenly;
+import static io.keyflow.coordinator.assignment.BackupFixtures.configureCapacities;
+import static io.keyflow.coordinator.assignment.BackupFixtures.countHeldKeyGroups;
+import static io.keyflow.coordinator.assignment.BackupFixtures.createPlanner;
+import static io.keyflow.coordinator.assignment.BackupFixtures.createWorkers;
+import static io.keyflow.coordinator.assignment.BackupFixtures.place;
+import static io.keyflow.coordinator.assignment.BackupFixtures.planBackups;
+import static io.keyflow.coordinator.assignment.BackupFixtures.replicate;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.keyflow.coordinator.assignment.BackupConstraints.OptionalMoves;
 import io.keyflow.coordinator.metadata.ReplicaIndex;
 import io.keyflow.protocol.assignment.KeyGroupSets;
 import io.keyflow.protocol.control.Assignment;
@@ -12,7 +22,6 @@ import io.keyflow.protocol.metadata.Attempt;
 import io.keyflow.protocol.metadata.ClusterMetadata;
 import io.keyflow.protocol.metadata.Handoff;
 import io.keyflow.protocol.metadata.Holding;
-import io.keyflow.protocol.metadata.ReplicatedCheckpoint;
 import io.keyflow.routing.KeyGroups;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -26,8 +35,6 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class BackupPlannerTest {
-  private static final long STATE_BYTES = 1L << 30;
-
   @ParameterizedTest
   @ValueSource(ints = {200, 1000})
   void spreadsEachWorkerAndEachMachineEvenlyOverOtherMachines(int workerCount) {
@@ -161,7 +168,7 @@ class BackupPlannerTest {
         createPlanner(assignment)
             .planBackups(
                 new BackupConstraints(
-                    assignment, List.of(), Set.of(), Map.of(1L, Set.of(2L)), false),
+                    assignment, 1, List.of(), Set.of(), Map.of(1L, Set.of(2L)), OptionalMoves.NONE),
                 before);
 
     assertComplete(assignment, after);
@@ -193,8 +200,10 @@ class BackupPlannerTest {
 
     assertComplete(assignment, after);
     assertThat(countHeldKeyGroups(assignment, after)).doesNotContainKey(5L);
-    assertThat(IntStream.range(0, KeyGroups.COUNT).filter(index -> before.getHolder(index) != 5))
-        .allMatch(index -> after.getHolder(index) == before.getHolder(index));
+    assertThat(
+            IntStream.range(0, KeyGroups.COUNT)
+                .filter(index -> !before.getHolders(index).contains(5L)))
+        .allMatch(index -> after.getHolders(index).equals(before.getHolders(index)));
   }
 
   @Test
@@ -222,8 +231,10 @@ class BackupPlannerTest {
     var replicas = new ReplicaIndex(metadata);
     assertThat(
             IntStream.range(0, KeyGroups.COUNT)
-                .filter(index -> replicas.getOwner(index) > 8 && replicas.getBackup(index) > 8))
-        .allMatch(index -> after.getHolder(index) == before.getHolder(index));
+                .filter(
+                    index ->
+                        replicas.getOwner(index) > 8 && replicas.listBackups(index).getFirst() > 8))
+        .allMatch(index -> after.getHolders(index).equals(before.getHolders(index)));
   }
 
   @Test
@@ -274,7 +285,7 @@ class BackupPlannerTest {
             BackupPlacement.NONE,
             false);
 
-    assertThat(placement.countBackups()).isZero();
+    assertThat(countHeldKeyGroups(assignment, placement).values()).containsOnly(0);
     assertThat(placement.getTargets(1)).singleElement().matches(BackupTarget::getHoldsOutput);
   }
 
@@ -304,7 +315,7 @@ class BackupPlannerTest {
     assertComplete(remaining, after);
     assertThat(countHeldKeyGroups(remaining, after)).doesNotContainKey(4L);
     assertThat(after.getTargets(4)).singleElement().matches(BackupTarget::getHoldsOutput);
-    assertThat(after.getOutputHolder(4)).isEqualTo(before.getOutputHolder(4));
+    assertThat(after.getOutputHolders(4)).isEqualTo(before.getOutputHolders(4));
   }
 
   /** S2, M7. */
@@ -338,11 +349,16 @@ class BackupPlannerTest {
       for (int keyGroup : KeyGroupSets.decode(owner.getKeyGroups()).stream().toArray()) {
         List<String> unsuitable = List.of("machine-0", owner.getWorker().getMachine());
         invalidCount +=
-            unsuitable.contains(workers.get((int) present.getHolder(keyGroup) - 1).getMachine())
+            unsuitable.contains(
+                    workers
+                        .get(present.getHolders(keyGroup).getFirst().intValue() - 1)
+                        .getMachine())
                 ? 1
                 : 0;
         assertThat(
-                workers.get((int) transition.getPlacement().getHolder(keyGroup) - 1).getMachine())
+                workers
+                    .get(transition.getPlacement().getHolders(keyGroup).getFirst().intValue() - 1)
+                    .getMachine())
             .isNotIn(unsuitable);
       }
     }
@@ -381,90 +397,5 @@ class BackupPlannerTest {
                   .toArray())
           .isEqualTo(KeyGroupSets.decode(owner.getKeyGroups()).stream().toArray());
     }
-  }
-
-  private static Map<Long, Integer> countHeldKeyGroups(
-      Assignment assignment, BackupPlacement placement) {
-    Map<Long, Integer> counts = new HashMap<>();
-    for (WorkerAssignment owner : assignment.getWorkersList()) {
-      for (BackupTarget target : placement.getTargets(owner.getWorker().getIncarnation())) {
-        counts.merge(
-            target.getHolder().getIncarnation(),
-            KeyGroupSets.countKeyGroups(target.getKeyGroups()),
-            Integer::sum);
-      }
-    }
-    return counts;
-  }
-
-  private static ClusterMetadata replicate(Assignment assignment, BackupPlacement placement) {
-    ReplicatedCheckpoint.Builder checkpoint = ReplicatedCheckpoint.newBuilder().setCheckpointId(1);
-    for (WorkerAssignment owner : assignment.getWorkersList()) {
-      Holding.Builder holding =
-          checkpoint
-              .addHoldingsBuilder()
-              .setIncarnation(owner.getWorker().getIncarnation())
-              .setKeyGroups(owner.getKeyGroups());
-      for (BackupTarget target : placement.getTargets(holding.getIncarnation())) {
-        holding
-            .addBackupsBuilder()
-            .setHolderIncarnation(target.getHolder().getIncarnation())
-            .setKeyGroups(target.getKeyGroups())
-            .setHoldsOutput(target.getHoldsOutput());
-      }
-    }
-    return ClusterMetadata.newBuilder()
-        .setAttempt(Attempt.newBuilder().setEpoch(1))
-        .setReplicatedCheckpoint(checkpoint.setEpoch(1))
-        .build();
-  }
-
-  private static BackupPlacement place(Assignment assignment, BackupPlacement previous) {
-    return planBackups(createPlanner(assignment), List.of(), Set.of(), previous, false);
-  }
-
-  private static BackupPlacement planBackups(
-      AssignmentPlanner planner,
-      List<WorkerDescriptor> leavingWorkers,
-      Set<Long> drainingHolders,
-      BackupPlacement previous,
-      boolean rebalancesHolders) {
-    return planner.planBackups(
-        new BackupConstraints(
-            planner.current(), leavingWorkers, drainingHolders, Map.of(), rebalancesHolders),
-        previous);
-  }
-
-  private static Assignment assignEvenly(List<WorkerDescriptor> workers) {
-    return createPlanner(Assignment.getDefaultInstance())
-        .planAssignment(workers, List.of())
-        .orElseThrow();
-  }
-
-  private static AssignmentPlanner createPlanner(Assignment current) {
-    return createPlanner(current, Map.of());
-  }
-
-  private static AssignmentPlanner createPlanner(Assignment current, Map<Long, Long> capacities) {
-    return new AssignmentPlanner(
-        KeyGroups.COUNT, current, current, STATE_BYTES, Map.of(), capacities, LoadProfile.NONE);
-  }
-
-  private static List<WorkerDescriptor> configureCapacities(List<WorkerDescriptor> workers) {
-    return workers.stream()
-        .map(worker -> worker.toBuilder().setStateCapacityBytes(2 * STATE_BYTES).build())
-        .toList();
-  }
-
-  private static List<WorkerDescriptor> createWorkers(int count, int countPerMachine) {
-    return IntStream.range(0, count)
-        .mapToObj(
-            index ->
-                WorkerDescriptor.newBuilder()
-                    .setIncarnation(index + 1L)
-                    .setName("worker-" + index)
-                    .setMachine("machine-" + index / countPerMachine)
-                    .build())
-        .toList();
   }
 }

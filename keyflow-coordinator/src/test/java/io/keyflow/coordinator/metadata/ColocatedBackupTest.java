@@ -48,6 +48,6 @@ class ColocatedBackupTest {
         .addBackupsBuilder()
         .setHolderIncarnation(holderIncarnation)
         .setKeyGroups(keyGroups);
-    return ReplicaIndex.countProtectedKeyGroups(metadata.build());
+    return BackupCoverage.ofCurrentCheckpoint(metadata.build()).countKeyGroups(1);
   }
 }

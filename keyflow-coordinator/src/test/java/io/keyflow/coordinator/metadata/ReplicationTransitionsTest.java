@@ -82,7 +82,11 @@ class ReplicationTransitionsTest {
         .isEqualTo(100 * checkpointId);
     var replicas = new ReplicaIndex(metadata);
     assertThat(IntStream.of(1, 2, 3).mapToLong(replicas::getOwner)).containsExactly(2L, 2L, 3L);
-    assertThat(IntStream.of(1, 2, 3).mapToLong(replicas::getBackup)).containsExactly(0L, 3L, 0L);
+    assertThat(
+            IntStream.of(1, 2, 3)
+                .mapToLong(
+                    keyGroup -> replicas.listBackups(keyGroup).stream().findFirst().orElse(0L)))
+        .containsExactly(0L, 3L, 0L);
     assertThat(replicas.canRestore(assignKeyGroups(2, 2, 3))).isTrue();
     assertThat(replicas.canRestore(INITIAL)).isFalse();
     assertThat(replicas.canRestore(assignKeyGroups(3, 3, 3))).isFalse();

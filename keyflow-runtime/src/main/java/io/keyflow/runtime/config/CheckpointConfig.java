@@ -41,13 +41,28 @@ public record CheckpointConfig(
                 "Keeps a copy of each key group in another worker's memory, so that a recovery needs no store. Without it, workers need about half the memory.")
         boolean backups,
     @Setting(
+            defaultValue = "1",
+            description =
+                "Backups of each key group, each on another machine, at most 3. With 2, the loss of any two machines needs no store. 0 equals `checkpoint.backups: false`.")
+        int backupCount,
+    @Setting(
             defaultValue = "250ms",
             description = "Time between the starts of two checkpoints that go to the backups.")
         Duration replicationInterval) {
   /** Bounds the rate at which checkpoint IDs are used. */
   public static final Duration MIN_REPLICATION_INTERVAL = Duration.ofMillis(20);
 
+  /** A worker of a large cluster has four holders, of which one can be replaced at a time. */
+  private static final int MAX_BACKUP_COUNT = 3;
+
   public CheckpointConfig {
+    checkSetting(
+        backupCount >= 0 && backupCount <= MAX_BACKUP_COUNT,
+        "checkpoint.backup-count",
+        backupCount,
+        "a count in 0.." + MAX_BACKUP_COUNT);
+    backupCount = backups ? backupCount : 0;
+    backups = backupCount > 0;
     checkSetting(
         replicationInterval.compareTo(MIN_REPLICATION_INTERVAL) >= 0,
         "checkpoint.replication-interval",

@@ -2,8 +2,10 @@ package io.keyflow.tests.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.keyflow.coordinator.metadata.BackupCoverage;
 import io.keyflow.coordinator.metadata.MetadataQueries;
 import io.keyflow.coordinator.metadata.ReplicaIndex;
+import io.keyflow.coordinator.status.ClusterStatus;
 import io.keyflow.coordinator.status.WaitReason;
 import io.keyflow.protocol.assignment.AssignmentUpdates;
 import io.keyflow.protocol.assignment.KeyGroupSets;
@@ -11,6 +13,8 @@ import io.keyflow.protocol.control.WorkerAssignment;
 import io.keyflow.tests.simulation.check.ReplicationCase;
 import io.keyflow.tests.simulation.cluster.SimulatedWorker;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -19,6 +23,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.FieldSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Planned actions keep every backup (M7), and a holder that fails is replaced (M9). */
 @Tag("long")
@@ -39,11 +44,12 @@ class ProtectionScenarioTest extends SimulationScenario {
 
   /** With two machines, the old owner's machine must take the backups of what it hands over. */
   @ParameterizedTest
-  @CsvSource({"2, 1", "3, 1", "4, 2", "6, 2"})
+  @CsvSource({"2, 1, 1", "3, 1, 1", "4, 2, 1", "6, 2, 1", "3, 1, 2", "5, 1, 2", "6, 2, 2"})
   void protectsEveryKeyGroupAtEveryLogEntryOfAJoinAndARollingRestart(
-      int workerCount, int workersPerMachine) {
-    startProtectedCluster(workerCount, workersPerMachine);
-    int keyGroupCount = ReplicaIndex.countProtectedKeyGroups(cluster.getMetadata());
+      int workerCount, int workersPerMachine, int backupCount) {
+    startProtectedCluster(workerCount, workersPerMachine, backupCount);
+    int keyGroupCount =
+        BackupCoverage.ofCurrentCheckpoint(cluster.getMetadata()).countKeyGroups(backupCount);
     cluster
         .getConsensus()
         .getCommittedState()
@@ -51,10 +57,13 @@ class ProtectionScenarioTest extends SimulationScenario {
             metadata ->
                 events.checkInvariant(
                     !MetadataQueries.isReplicatedCheckpointLatest(metadata)
-                        || ReplicaIndex.countProtectedKeyGroups(metadata) == keyGroupCount,
+                        || BackupCoverage.ofCurrentCheckpoint(metadata).countKeyGroups(backupCount)
+                            == keyGroupCount,
                     () ->
                         "M7: only %d key groups are protected"
-                            .formatted(ReplicaIndex.countProtectedKeyGroups(metadata))));
+                            .formatted(
+                                BackupCoverage.ofCurrentCheckpoint(metadata)
+                                    .countKeyGroups(backupCount))));
 
     cluster.addCoordinatorEventListener(
         (type, _) -> {
@@ -191,7 +200,83 @@ class ProtectionScenarioTest extends SimulationScenario {
     assertRecoveryWithoutStore();
   }
 
+  /** M10. */
+  @ParameterizedTest
+  @FieldSource("HANDOFF_STEPS")
+  void recoversFromTwoBackupsIfTwoMachinesAreLostDuringTheDrainOfAThird(String step) {
+    startProtectedCluster(12, 2, 2);
+    loseMachinesAtStep(step, 2, 3);
+
+    var _ = getWorker(0).getController().requestDrain();
+    var _ = getWorker(1).getController().requestDrain();
+
+    assertRecoveryWithoutStore();
+  }
+
+  /** M10. The second loss precedes, interrupts or follows the recovery from the first. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 100, 200, 300, 350, 400, 450, 500, 600, 700, 800, 1000, 1500})
+  void recoversFromTwoBackupsIfTwoMachinesAreLost(int delayMillis) {
+    startProtectedCluster(40, 4, 2);
+    int heirMachineIndex = cluster.getBackups(getWorker(0)).getFirst().getMachineIndex();
+
+    loseMachine(0);
+    events.runFor(Duration.ofMillis(delayMillis));
+    loseMachine(heirMachineIndex);
+
+    driver.waitUntil(() -> "both machines to leave", () -> cluster.getMembers().size() == 32);
+    assertRecoveryWithoutStore();
+    assertThat(driver.getStatus().underprotectedKeyGroupCount()).isZero();
+  }
+
+  /** M10. No seed is that early, because the new holders' connections open at this barrier. */
+  @Test
+  void keepsTheOtherBackupOfAPromotedKeyGroupAtTheFirstCheckpoint() {
+    startProtectedCluster(40, 4, 2);
+    List<Integer> unprotectedCounts = new ArrayList<>();
+    cluster
+        .getConsensus()
+        .getCommittedState()
+        .addListener(
+            metadata ->
+                unprotectedCounts.add(160 - new BackupCoverage(metadata).countKeyGroups(1)));
+
+    loseMachine(0);
+
+    assertRecoveryWithoutStore();
+    assertThat(unprotectedCounts).containsOnly(0);
+    assertThat(cluster.getEventCount("backup_interrupted")).isZero();
+  }
+
+  @Test
+  void reportsAMissingSecondBackup() {
+    startProtectedCluster(3, 1, 2);
+
+    cluster.getNetwork().blockServer(getWorker(2).getTransferEndpoint(), Duration.ofSeconds(10));
+
+    assertThat(waitForReason(WaitReason.Code.BACKUP_UNAVAILABLE).message())
+        .contains("have fewer than 2 backups, because replication to worker-2 fails");
+    ClusterStatus status = driver.getStatus();
+    assertThat(status.unprotectedKeyGroupCount()).isZero();
+    assertThat(status.underprotectedKeyGroupCount()).isPositive();
+    assertThat(status.redundancyGaps()).singleElement().asString().contains("backup-count (2)");
+    driver.waitUntil(
+        () -> "the holder to return", () -> driver.getStatus().redundancyGaps().isEmpty());
+  }
+
+  @Test
+  void countsTwoMachinesAsRedundantAlthoughTheyAllowOnlyOneBackup() {
+    startProtectedCluster(4, 2, 2);
+
+    assertThat(driver.getStatus().underprotectedKeyGroupCount()).isEqualTo(16);
+    assertThat(driver.getStatus().redundancyGaps()).isEmpty();
+  }
+
   private void loseMachineAtStep(String step) {
+    loseMachinesAtStep(step, 2);
+  }
+
+  private void loseMachinesAtStep(String step, int... machineIndexes) {
     cluster.addEventListener(
         (_, type) -> {
           hasCommitted |= type.equals("handoff_committed");
@@ -199,7 +284,8 @@ class ProtectionScenarioTest extends SimulationScenario {
               && (hasCommitted || step.equals("handoff_started"))
               && !isInjected) {
             isInjected = true;
-            events.schedule(Duration.ZERO, () -> loseMachine(2));
+            events.schedule(
+                Duration.ZERO, () -> Arrays.stream(machineIndexes).forEach(this::loseMachine));
           }
         });
   }
@@ -329,10 +415,20 @@ class ProtectionScenarioTest extends SimulationScenario {
   }
 
   private void startProtectedCluster(int workerCount, int workersPerMachine) {
+    startProtectedCluster(workerCount, workersPerMachine, 1);
+  }
+
+  private void startProtectedCluster(int workerCount, int workersPerMachine, int backupCount) {
     startCluster(
         workerCount,
         workersPerMachine,
-        Map.of("checkpoint.interval", "3s", "recovery.join-delay", "100ms"));
+        Map.of(
+            "checkpoint.interval",
+            "3s",
+            "recovery.join-delay",
+            "100ms",
+            "checkpoint.backup-count",
+            Integer.toString(backupCount)));
     waitUntilProtected();
   }
 

@@ -152,6 +152,7 @@ public record RandomSimulation(long seed, int workerCount) {
         "checkpoint.save-interval",
         workerCount == 0 ? List.of("100ms", "250ms", "1s", "1h").get((int) (seed / 7 % 4)) : "1s");
     settings.put("checkpoint.backups", Boolean.toString(seed % 5 != 4));
+    settings.put("checkpoint.backup-count", seed % 19 < 7 ? "2" : "1");
     settings.put("source.serve-while-behind", Boolean.toString(seed % 2 == 1));
     settings.put("source.max-timer-delay", seed % 17 < 2 ? "3s" : "30s");
     if (seed % 13 < 3) {

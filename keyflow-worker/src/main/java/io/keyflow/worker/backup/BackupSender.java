@@ -88,6 +88,7 @@ final class BackupSender {
     restoreCheckpointId = checkpointId;
     latestBarrierId = checkpointId;
     awaited = null;
+    continued.forEach(backup -> getOrCreateStream(backup.getHolder()));
     Map<Long, BitSet> keyGroupsByHolder =
         continued.stream()
             .collect(

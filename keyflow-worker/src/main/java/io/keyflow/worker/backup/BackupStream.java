@@ -49,7 +49,10 @@ final class BackupStream implements BackupLink.Listener {
   private final OwnershipEpoch handoffEpoch;
   private final Runnable changeListener;
   private final List<BitSet> seededByStage;
-  private SessionStart emptySession = SessionStart.getDefaultInstance();
+
+  /** How the session starts on the present connection, or on the next one if there is none. */
+  private SessionStart session = SessionStart.getDefaultInstance();
+
   private BitSet keyGroups = new BitSet();
   private boolean isFullySeeded;
   private boolean holdsOutput;
@@ -100,21 +103,18 @@ final class BackupStream implements BackupLink.Listener {
 
   /** {@code continuedKeyGroups} are the target until {@link #setTarget}. */
   void startSession(AttemptId attempt, CheckpointId checkpointId, BitSet continuedKeyGroups) {
-    emptySession =
-        SessionStart.newBuilder()
-            .setAttempt(attempt.value())
-            .setCheckpointId(checkpointId.value())
-            .build();
     keyGroups = continuedKeyGroups;
     holdsOutput = false;
     forgetCopies();
-    if (link != null && link.isAccepted()) {
-      seededByStage.forEach(seeded -> seeded.or(continuedKeyGroups));
-      link.startSession(
-          emptySession.toBuilder().setKeyGroups(KeyGroupSets.encode(continuedKeyGroups)).build());
-    } else if (link != null) {
-      // Changes are not sent until the holder has answered, so no copy can continue.
-      link.startSession(emptySession);
+    seededByStage.forEach(seeded -> seeded.or(continuedKeyGroups));
+    session =
+        SessionStart.newBuilder()
+            .setAttempt(attempt.value())
+            .setCheckpointId(checkpointId.value())
+            .setKeyGroups(KeyGroupSets.encode(continuedKeyGroups))
+            .build();
+    if (link != null) {
+      link.startSession(session);
     }
   }
 
@@ -129,7 +129,7 @@ final class BackupStream implements BackupLink.Listener {
   void openLink() {
     link = new BackupLink(context, holder, handoffEpoch, this);
     if (!isToFutureOwner()) {
-      link.startSession(emptySession);
+      link.startSession(session);
     }
   }
 
@@ -216,6 +216,9 @@ final class BackupStream implements BackupLink.Listener {
     if (seeded.intersects(task.interruptedKeyGroups())) {
       seeded.andNot(task.interruptedKeyGroups());
       isFullySeeded = false;
+    }
+    if (link == null && continuesCopies()) {
+      openLink(); // The other backup of a promoted key group (M10).
     }
     if (link == null || !canSend(link)) {
       return;
@@ -356,9 +359,16 @@ final class BackupStream implements BackupLink.Listener {
     return !handoffEpoch.equals(OwnershipEpoch.NONE);
   }
 
-  /** An inherited copy needs every delta, so these do not wait until the holder has answered. */
+  /**
+   * A continued or inherited copy needs every delta, so these do not wait until the holder has
+   * answered.
+   */
   private boolean canSend(BackupLink openLink) {
-    return openLink.isAccepted() || !inheritedKeyGroups.isEmpty();
+    return openLink.isAccepted() || continuesCopies() || !inheritedKeyGroups.isEmpty();
+  }
+
+  private boolean continuesCopies() {
+    return session.getKeyGroups().getRunsCount() > 0;
   }
 
   /** Waits for the next barrier, by which the holder has the previous owners' last blocks. */
@@ -376,6 +386,9 @@ final class BackupStream implements BackupLink.Listener {
   }
 
   private void forgetCopies() {
+    if (continuesCopies()) {
+      session = session.toBuilder().clearKeyGroups().build();
+    }
     clearInheritedCopies();
     isBackupComplete = false;
     seededByStage.forEach(BitSet::clear);

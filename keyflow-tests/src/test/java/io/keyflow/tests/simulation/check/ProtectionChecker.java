@@ -10,6 +10,7 @@ import io.keyflow.protocol.metadata.ReplicatedCheckpoint;
 import io.keyflow.testsupport.runtime.EventQueue;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -22,11 +23,14 @@ import java.util.stream.Collectors;
  * group or of a worker's output, as long as the workers could provide it (M7).
  */
 final class ProtectionChecker {
-  /** The greatest loss that a part survives. */
-  private enum Level {
-    NONE,
-    WORKER,
-    MACHINE
+  /** How many lost machines a part survives, and whether it survives the loss of its owner. */
+  private record Level(long machineCount, boolean survivesOwner) implements Comparable<Level> {
+    @Override
+    public int compareTo(Level other) {
+      return Comparator.comparingLong(Level::machineCount)
+          .thenComparing(Level::survivesOwner)
+          .compare(this, other);
+    }
   }
 
   /** A handoff proceeds without a holder that has failed, or has made no progress for 15 s. */
@@ -38,11 +42,13 @@ final class ProtectionChecker {
   private record Protection(WorkerDescriptor owner, Level level) {}
 
   private final EventQueue events;
+  private final int backupCount;
   private final Map<Long, WorkerDescriptor> workers = new HashMap<>();
   private final Map<String, Long> interruptionNanosByOwner = new HashMap<>();
   private final Map<String, Protection> protectionByPart = new HashMap<>();
 
-  ProtectionChecker(EventQueue events) {
+  ProtectionChecker(EventQueue events, int backupCount) {
+    this.backupCount = Math.max(1, backupCount);
     this.events = events;
   }
 
@@ -98,7 +104,7 @@ final class ProtectionChecker {
                           previous.owner().getName(),
                           current.level(),
                           owner.getName()));
-          hasInheritedBackup |= !previous.owner().equals(owner) && current.level() != Level.NONE;
+          hasInheritedBackup |= !previous.owner().equals(owner) && current.level().survivesOwner();
         }
       }
     }
@@ -136,10 +142,14 @@ final class ProtectionChecker {
     return timeNanos != null && events.getNowNanos() - timeNanos < INTERRUPTION_EFFECT_NANOS;
   }
 
-  private static Level computeLevel(WorkerDescriptor owner, List<WorkerDescriptor> holders) {
-    if (holders.stream().anyMatch(holder -> !holder.getMachine().equals(owner.getMachine()))) {
-      return Level.MACHINE;
-    }
-    return holders.stream().anyMatch(holder -> !holder.equals(owner)) ? Level.WORKER : Level.NONE;
+  private Level computeLevel(WorkerDescriptor owner, List<WorkerDescriptor> holders) {
+    return new Level(
+        holders.stream()
+            .map(WorkerDescriptor::getMachine)
+            .filter(machine -> !machine.equals(owner.getMachine()))
+            .distinct()
+            .limit(backupCount)
+            .count(),
+        holders.stream().anyMatch(holder -> !holder.equals(owner)));
   }
 }

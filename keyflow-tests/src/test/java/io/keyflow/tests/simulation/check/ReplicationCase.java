@@ -14,6 +14,8 @@ public enum ReplicationCase {
   PROMOTION,
   /** No worker has read the store from before the loss until the job served again. */
   PROMOTION_WITHOUT_STORE_READ,
+  /** A key group has lost its owner and a backup, and another backup is promoted (M10). */
+  PROMOTION_OF_SECOND_BACKUP,
   OUTPUT_ADOPTION,
   /** The previous attempt restored the same checkpoint. */
   REPEATED_RESTORE,

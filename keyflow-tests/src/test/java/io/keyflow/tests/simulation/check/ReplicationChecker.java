@@ -43,9 +43,9 @@ public final class ReplicationChecker {
 
   private long lastIdBeforeAttempt;
 
-  public ReplicationChecker(EventQueue events) {
+  public ReplicationChecker(EventQueue events, int backupCount) {
     this.events = events;
-    protection = new ProtectionChecker(events);
+    protection = new ProtectionChecker(events, backupCount);
   }
 
   public Map<ReplicationCase, Long> getCaseCounts() {
@@ -239,6 +239,7 @@ public final class ReplicationChecker {
     Set<Long> members = getMembers(next);
     countIf(true, ReplicationCase.REPLICATED_RESTORE);
     countIf(isPromoting, ReplicationCase.PROMOTION);
+    countIf(copies.hasLostOwnerAndBackup(members), ReplicationCase.PROMOTION_OF_SECOND_BACKUP);
     countIf(copies.hasOutputToAdopt(members, getDurableId(next)), ReplicationCase.OUTPUT_ADOPTION);
     countIf(
         next.getAttempt().getReplicatedCheckpointId()

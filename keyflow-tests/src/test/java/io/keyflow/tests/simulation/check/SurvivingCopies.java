@@ -78,6 +78,12 @@ final class SurvivingCopies {
         .anyMatch(holders -> !workers.contains(holders.getFirst()));
   }
 
+  boolean hasLostOwnerAndBackup(Set<Long> workers) {
+    return holdersByKeyGroup.values().stream()
+        .filter(holders -> !workers.contains(holders.getFirst()))
+        .anyMatch(holders -> !workers.containsAll(holders.subList(1, holders.size())));
+  }
+
   boolean hasLostAllCopies(Set<Long> workers, int copyCount) {
     return holdersByKeyGroup.values().stream()
         .anyMatch(holders -> holders.size() == copyCount && Collections.disjoint(holders, workers));
@@ -91,18 +97,24 @@ final class SurvivingCopies {
                     && !workers.containsAll(output.holders().stream().limit(1).toList()));
   }
 
-  /** Workers outside the attempt drop everything, and so does an owner whose backup is promoted. */
+  /**
+   * Workers outside the attempt drop everything, and so does an owner whose backup is promoted. The
+   * other backups stay (M10).
+   */
   void applyRestore(Assignment assignment) {
     Set<Long> members = AssignmentUpdates.indexByIncarnation(assignment).keySet();
-    retainOwnedKeyGroups(assignment);
-    holdersByKeyGroup.values().forEach(holders -> holders.retainAll(members));
-    for (Output output : outputs) {
-      boolean isAdopted = !members.containsAll(output.holders().stream().limit(1).toList());
-      output.holders().retainAll(members);
-      if (isAdopted && output.holders().size() > 1) {
-        output.holders().subList(1, output.holders().size()).clear();
-      }
-    }
+    OwnershipChecker.indexOwners(assignment)
+        .forEach(
+            (keyGroup, owner) -> {
+              List<Long> holders = holdersByKeyGroup.get(keyGroup);
+              if (!holders.getFirst().equals(owner)) {
+                holders.removeFirst();
+                holders.removeIf(owner::equals);
+                holders.addFirst(owner);
+              }
+              holders.retainAll(members);
+            });
+    outputs.forEach(output -> output.holders().retainAll(members));
   }
 
   /** Of a key group that has another owner, only that owner's copy remains, if it has one. */

@@ -85,7 +85,7 @@ public final class SimulatedCluster implements AutoCloseable {
         new CheckpointChecker(events, store.createFaultFreeView(), producer, timeChecker);
     answerChecker = new AnswerChecker(events, producer, sections.source());
     outputChecker = new OutputChecker(events, sink, checkpointChecker::isDurable);
-    replicationChecker = new ReplicationChecker(events);
+    replicationChecker = new ReplicationChecker(events, sections.checkpoint().backupCount());
     store.setDeletionListener(checkpointChecker::checkDeletion);
     consensus.getCommittedState().addListener(this::checkCommit);
     coordinatorEventListeners.add(checkpointChecker::checkEvent);
