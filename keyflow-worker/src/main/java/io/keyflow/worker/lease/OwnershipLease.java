@@ -7,12 +7,12 @@ import io.keyflow.runtime.Clock;
 import io.keyflow.runtime.GapHistory;
 import io.keyflow.runtime.config.LeaseConfig;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.function.BinaryOperator;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -39,17 +39,25 @@ public final class OwnershipLease {
   /** Shorter gaps are those of ordinary renewals. */
   private static final long MIN_GAP_NANOS = Duration.ofMillis(200).toNanos();
 
-  private record Grant(long requestNanos, long deadlineNanos) {}
+  /** Of one coordinator: the grant that ends last, and the latest request that it has granted. */
+  private record Grants(long requestNanos, long deadlineNanos, long latestRequestNanos) {
+    Grants merge(Grants other) {
+      Grants longest = other.deadlineNanos > deadlineNanos ? other : this;
+      return new Grants(
+          longest.requestNanos,
+          longest.deadlineNanos,
+          Math.max(latestRequestNanos, other.latestRequestNanos));
+    }
+  }
 
   private record Validity(long attempt, LeaseTerm term) {}
 
-  private static final Comparator<Grant> LATEST_FIRST =
-      Comparator.comparingLong(Grant::deadlineNanos).reversed();
+  private static final Comparator<Grants> LATEST_FIRST =
+      (first, second) -> Long.compare(second.deadlineNanos, first.deadlineNanos);
 
   private final Clock clock;
   private final long[] requestTimesNanos = new long[TRACKED_REQUEST_COUNT];
-  private final Map<String, Grant> grantsByCoordinator = new LinkedHashMap<>();
-  private final Map<String, Long> latestRequestNanosByCoordinator = new LinkedHashMap<>();
+  private final Map<String, Grants> grantsByCoordinator = new LinkedHashMap<>();
   private final GapHistory gaps = new GapHistory(GAP_WINDOW);
   private final ClockStops clockStops = new ClockStops();
   private @Nullable ClockSynchronizer synchronizer;
@@ -94,7 +102,6 @@ public final class OwnershipLease {
     if (attempt > validity.attempt) {
       validity = new Validity(attempt, LeaseTerm.NONE);
       grantsByCoordinator.clear();
-      latestRequestNanosByCoordinator.clear();
       firstSequenceOfAttempt = lastSequence + 1;
     }
     lastSequence++;
@@ -133,19 +140,25 @@ public final class OwnershipLease {
     }
     applyClockReading(grant);
     long requestNanos = getRequestNanos(grant.getHeartbeatSequence());
+    // The grants of a future voter are kept, so that they count as soon as it is one.
     grantsByCoordinator.merge(
         grant.getCoordinatorName(),
-        new Grant(requestNanos, requestNanos + grant.getDurationNanos()),
-        BinaryOperator.minBy(LATEST_FIRST));
-    latestRequestNanosByCoordinator.merge(grant.getCoordinatorName(), requestNanos, Math::max);
+        new Grants(requestNanos, requestNanos + grant.getDurationNanos(), requestNanos),
+        Grants::merge);
 
-    // The grants of a future voter are kept, so that they count as soon as it is one.
+    // This runs for every reply, with cold caches. Streams took a fifth of the thread's time.
+    List<Grants> voterGrants = new ArrayList<>(voterNames.size());
+    for (String name : voterNames) {
+      Grants grants = grantsByCoordinator.get(name);
+      if (grants != null) {
+        voterGrants.add(grants);
+      }
+    }
     int majorityCount = CoordinatorConfigurations.getMajorityCount(voterNames.size());
-    List<Grant> majority =
-        streamVoterValues(grantsByCoordinator).sorted(LATEST_FIRST).limit(majorityCount).toList();
-    if (majority.size() == majorityCount) {
-      recordRenewalGap(majorityCount);
-      renewLease(majority);
+    if (voterGrants.size() >= majorityCount) {
+      recordRenewalGap(voterGrants, majorityCount);
+      voterGrants.sort(LATEST_FIRST);
+      renewLease(voterGrants.subList(0, majorityCount));
     }
   }
 
@@ -198,10 +211,6 @@ public final class OwnershipLease {
     }
   }
 
-  private <T> Stream<T> streamVoterValues(Map<String, T> valuesByCoordinator) {
-    return voterNames.stream().flatMap(name -> Stream.ofNullable(valuesByCoordinator.get(name)));
-  }
-
   private boolean isTracked(long sequence) {
     return sequence >= Math.max(firstSequenceOfAttempt, lastSequence - TRACKED_REQUEST_COUNT + 1)
         && sequence <= lastSequence;
@@ -212,12 +221,13 @@ public final class OwnershipLease {
   }
 
   /** A renewal counts even if a longer grant outlasts it, or shortening a lease would be a gap. */
-  private void recordRenewalGap(int majorityCount) {
-    long requestNanos =
-        streamVoterValues(latestRequestNanosByCoordinator)
-            .sorted(Comparator.reverseOrder())
-            .toList()
-            .get(majorityCount - 1);
+  private void recordRenewalGap(List<Grants> voterGrants, int majorityCount) {
+    long[] timesNanos = new long[voterGrants.size()];
+    for (int index = 0; index < timesNanos.length; index++) {
+      timesNanos[index] = voterGrants.get(index).latestRequestNanos;
+    }
+    Arrays.sort(timesNanos);
+    long requestNanos = timesNanos[timesNanos.length - majorityCount];
     if (requestNanos == renewalRequestNanos) {
       return;
     }
@@ -229,15 +239,18 @@ public final class OwnershipLease {
     renewalRequestNanos = requestNanos;
   }
 
-  private void renewLease(List<Grant> majority) {
-    Grant majorityGrant = majority.getLast();
+  private void renewLease(List<Grants> majority) {
+    Grants majorityGrant = majority.getLast();
     Validity current = validity;
     if (majorityGrant.deadlineNanos <= current.term.deadlineNanos()) {
       return;
     }
 
     // With grants of different durations, the first to end need not be the first requested.
-    long requestNanos = majority.stream().mapToLong(Grant::requestNanos).min().orElseThrow();
+    long requestNanos = Long.MAX_VALUE;
+    for (Grants grants : majority) {
+      requestNanos = Math.min(requestNanos, grants.requestNanos);
+    }
     validity =
         new Validity(current.attempt, new LeaseTerm(requestNanos, majorityGrant.deadlineNanos));
   }
