@@ -1,19 +1,22 @@
 package io.keyflow.query.execution;
 
+import io.keyflow.runtime.process.ThreadWaitCounter;
 import java.lang.management.ManagementFactory;
 import java.lang.management.ThreadInfo;
 import java.lang.management.ThreadMXBean;
 import java.util.Arrays;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Measures the cost of one thread's reads: its CPU time, and the time for which a view blocks it. A
  * paused process, a collection and a wait for a processor cost nothing.
  *
- * <p>Measuring takes system calls and wake-ups, so it is limited to <em>suspected</em> views: those
- * whose recent reads took long by the wall clock, which is an upper bound on their cost.
+ * <p>Measuring takes system calls, so it is limited to <em>suspected</em> views: those whose recent
+ * reads took long by the wall clock, which is an upper bound on their cost. The watchdog's samples,
+ * which measure blocked time, also take wake-ups. They start when a suspected view has blocked.
  *
  * <p>Thread ownership: the thread that created it calls {@link #beginRead}, {@link #endRead} and
  * {@link #recordCost}. The watchdog calls the other methods.
@@ -36,6 +39,7 @@ final class ReadMonitor {
   private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
 
   private final Thread thread = Thread.currentThread();
+  private final LongSupplier waitCounter = ThreadWaitCounter.create();
   private final SlowViewDetector detector;
   private final BooleanSupplier isWaitingForWriter;
 
@@ -49,6 +53,7 @@ final class ReadMonitor {
   private Query query = new Query();
   private long readerSequence;
   private long cpuReadingNanos = THREADS.getCurrentThreadCpuTime();
+  private long waitCountReading = waitCounter.getAsLong();
   private long cpuReadingTimeNanos = System.nanoTime();
 
   // The watchdog's view of the read in progress.
@@ -70,10 +75,7 @@ final class ReadMonitor {
 
   void beginRead(Query query, long nowNanos) {
     if (isSuspected(query) && nowNanos - cpuReadingTimeNanos > CPU_READING_MAX_AGE_NANOS) {
-      readCpuClock(nowNanos);
-      if (watchdog != null) {
-        watchdog.requestSamples();
-      }
+      readCounters(nowNanos);
     }
     this.query = query;
     sequence.set(++readerSequence);
@@ -96,10 +98,19 @@ final class ReadMonitor {
   long recordCost(long startNanos, long endNanos) {
     long elapsedNanos = endNanos - startNanos;
     boolean isFast = elapsedNanos <= SlowViewDetector.MAX_FAST_READ_NANOS;
+    long startWaitCount = waitCountReading;
     long cpuNanos = isFast ? elapsedNanos : Math.max(0, measureCpuNanos(startNanos, endNanos));
     detector.recordRead(query, elapsedNanos, cpuNanos);
     int viewIndex = query.getViewIndex();
     long changeNanos = isFast ? -SlowViewDetector.LEAK_PER_FAST_READ_NANOS : elapsedNanos;
+    if (!isFast && isSuspected(query)) {
+      if (waitCountReading == startWaitCount) {
+        // For the rest of the elapsed time, the thread was waiting for a processor.
+        changeNanos = cpuNanos;
+      } else if (watchdog != null) {
+        watchdog.requestSamples();
+      }
+    }
     suspicionNanosByView[viewIndex] =
         Math.clamp(suspicionNanosByView[viewIndex] + changeNanos, 0, MAX_SUSPICION_NANOS);
     return cpuNanos;
@@ -112,7 +123,7 @@ final class ReadMonitor {
   /** Returns a lower bound on the CPU time of the read that has just ended. */
   private long measureCpuNanos(long startNanos, long endNanos) {
     long maxStartCpuNanos = cpuReadingNanos + Math.max(0, startNanos - cpuReadingTimeNanos);
-    readCpuClock(endNanos);
+    readCounters(endNanos);
     return cpuReadingNanos - maxStartCpuNanos;
   }
 
@@ -180,8 +191,9 @@ final class ReadMonitor {
     return info != null && (info.getThreadState() != Thread.State.RUNNABLE || info.isInNative());
   }
 
-  private void readCpuClock(long nowNanos) {
+  private void readCounters(long nowNanos) {
     cpuReadingNanos = THREADS.getCurrentThreadCpuTime();
+    waitCountReading = waitCounter.getAsLong();
     cpuReadingTimeNanos = nowNanos;
   }
 }

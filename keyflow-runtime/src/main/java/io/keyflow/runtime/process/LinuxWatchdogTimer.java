@@ -1,22 +1,18 @@
 package io.keyflow.runtime.process;
 
+import static io.keyflow.runtime.process.NativeFunctions.executeCall;
+import static io.keyflow.runtime.process.NativeFunctions.executeOrThrow;
+import static io.keyflow.runtime.process.NativeFunctions.linkFunction;
 import static java.lang.foreign.ValueLayout.ADDRESS;
 import static java.lang.foreign.ValueLayout.JAVA_INT;
 import static java.lang.foreign.ValueLayout.JAVA_LONG;
 
 import java.lang.foreign.Arena;
-import java.lang.foreign.FunctionDescriptor;
-import java.lang.foreign.Linker;
-import java.lang.foreign.MemoryLayout;
 import java.lang.foreign.MemorySegment;
 import java.lang.invoke.MethodHandle;
 
 /** A timer in the kernel. See timerfd_create(2). */
 final class LinuxWatchdogTimer implements WatchdogTimer {
-  private interface SystemCall {
-    long execute() throws Throwable;
-  }
-
   private static final int CLOCK_MONOTONIC = 1;
   private static final int TFD_CLOEXEC = 0x80000;
   private static final long NANOS_PER_SECOND = 1_000_000_000;
@@ -61,31 +57,5 @@ final class LinuxWatchdogTimer implements WatchdogTimer {
   @Override
   public void close() {
     var _ = executeCall(() -> (int) CLOSE.invokeExact(descriptor));
-  }
-
-  private static long executeOrThrow(String name, SystemCall call) {
-    long result = executeCall(call);
-    if (result < 0) {
-      throw new IllegalStateException("The system call " + name + " failed");
-    }
-    return result;
-  }
-
-  private static long executeCall(SystemCall call) {
-    try {
-      return call.execute();
-    } catch (RuntimeException | Error e) {
-      throw e;
-    } catch (Throwable e) {
-      throw new AssertionError("A native function threw a checked exception", e);
-    }
-  }
-
-  @SuppressWarnings("restricted")
-  private static MethodHandle linkFunction(
-      String name, MemoryLayout result, MemoryLayout... parameters) {
-    Linker linker = Linker.nativeLinker();
-    return linker.downcallHandle(
-        linker.defaultLookup().findOrThrow(name), FunctionDescriptor.of(result, parameters));
   }
 }

@@ -4,9 +4,7 @@ package io.keyflow.runtime.process;
 public interface WatchdogTimer extends AutoCloseable {
   /** On Linux, returns a timer whose waiting thread does not wake up for a postponed expiry. */
   static WatchdogTimer create() {
-    return "Linux".equals(System.getProperty("os.name"))
-        ? new LinuxWatchdogTimer()
-        : new PortableWatchdogTimer();
+    return NativeFunctions.isLinux() ? new LinuxWatchdogTimer() : new PortableWatchdogTimer();
   }
 
   /** Replaces the expiry, also one that has passed unobserved. {@code delayNanos} is positive. */
