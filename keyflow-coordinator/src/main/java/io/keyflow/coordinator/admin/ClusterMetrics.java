@@ -98,7 +98,7 @@ public final class ClusterMetrics {
         sample -> sample.status().needlessRollbackCount());
     registerGauge(
         "machine.loss.timeout.seconds",
-        "The silence after which a machine counts as lost at present",
+        "The longest silence that a member's machine needs to count as lost",
         sample -> sample.status().machineLossTimeoutMs() / MILLIS_PER_SECOND);
     registerGauge(
         "recovery.seconds",

@@ -5,8 +5,8 @@ import io.keyflow.runtime.config.RecoveryConfig;
 import java.time.Duration;
 
 /**
- * The timeouts in effect: the configured ones, lengthened for a large cluster and after gaps that
- * came near them. See journal/failure-detection.md. Confined to the control thread.
+ * The timeouts of one machine: the configured ones, lengthened after gaps of that machine that came
+ * near them (L12). See journal/failure-detection.md. Confined to the control thread.
  */
 final class DetectionTimeouts {
   /** Two heartbeats must be missing, by half an interval, before a probe is sent. */
@@ -14,9 +14,6 @@ final class DetectionTimeouts {
 
   /** By default a probe is sent every 25 ms, which is also the resolution of a machine's gaps. */
   private static final double PROBES_PER_TIMEOUT = 8.6;
-
-  /** Above this, the probe timeout grows with the square root of the worker count. */
-  private static final double MAX_UNSCALED_WORKER_COUNT = 256;
 
   /** A timeout is at least this multiple of the gaps that it should outlast. */
   private static final double GAP_MARGIN = 1.5;
@@ -55,6 +52,10 @@ final class DetectionTimeouts {
     return probeTimeoutNanos;
   }
 
+  Duration getMachineLossTimeout() {
+    return Duration.ofNanos(probeDelayNanos + probeTimeoutNanos);
+  }
+
   long getSuspicionTimeoutNanos() {
     return config.suspicionTimeout().toNanos();
   }
@@ -86,9 +87,8 @@ final class DetectionTimeouts {
     }
   }
 
-  void updateTimeouts(long nowNanos, int workerCount) {
-    double scale = Math.sqrt(Math.max(1, workerCount / MAX_UNSCALED_WORKER_COUNT));
-    double baseNanos = probeDelayNanos + config.probeTimeout().toNanos() * scale;
+  void updateTimeouts(long nowNanos) {
+    double baseNanos = (double) (probeDelayNanos + config.probeTimeout().toNanos());
     double lossTimeoutNanos =
         Math.max(
             Math.clamp(

@@ -1,5 +1,7 @@
 package io.keyflow.coordinator.liveness;
 
+import static java.util.stream.Collectors.toSet;
+
 import io.keyflow.coordinator.lease.HeartbeatSession;
 import io.keyflow.protocol.NodeAddress;
 import io.keyflow.protocol.control.WorkerDescriptor;
@@ -8,10 +10,13 @@ import io.keyflow.runtime.Scheduler;
 import io.keyflow.runtime.config.RecoveryConfig;
 import io.keyflow.runtime.transport.Transport;
 import java.time.Duration;
+import java.util.Comparator;
+import java.util.HashMap;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 
 /**
  * Keeps a {@link LivenessState} on every worker, whether this coordinator leads or follows. A
@@ -33,9 +38,11 @@ public final class FailureDetector {
   private final NodeEnvironment environment;
   private final Transport transport;
   private final Scheduler scheduler;
-  private final DetectionTimeouts timeouts;
+  private final RecoveryConfig config;
+  private final Duration renewalInterval;
   private final Runnable stateListener;
   private final Map<Long, WorkerLiveness> workers = new LinkedHashMap<>();
+  private final Map<String, DetectionTimeouts> timeoutsByMachine = new HashMap<>();
   private Scheduler.Cancellable timer = () -> {};
   private long nextUpdateNanos = Long.MAX_VALUE;
 
@@ -50,7 +57,8 @@ public final class FailureDetector {
     this.environment = environment;
     this.transport = transport;
     this.scheduler = scheduler;
-    this.timeouts = new DetectionTimeouts(config, renewalInterval);
+    this.config = config;
+    this.renewalInterval = renewalInterval;
     this.stateListener = stateListener;
   }
 
@@ -71,6 +79,9 @@ public final class FailureDetector {
             scheduler,
             new NodeAddress(worker.getHost(), worker.getPort()),
             () -> workers.containsKey(incarnation));
+    DetectionTimeouts timeouts =
+        timeoutsByMachine.computeIfAbsent(
+            worker.getMachine(), _ -> new DetectionTimeouts(config, renewalInterval));
     var added = new WorkerLiveness(timeouts, route, getNowNanos());
     workers.put(incarnation, added);
     route.testRoute();
@@ -120,9 +131,13 @@ public final class FailureDetector {
     return sequencesByIncarnation;
   }
 
-  /** Returns the silence after which a machine that answers no probe counts as lost at present. */
-  public Duration getMachineLossTimeout() {
-    return Duration.ofNanos(timeouts.getProbeDelayNanos() + timeouts.getProbeTimeoutNanos());
+  /** Returns the longest silence that one of {@code machines} needs to count as lost. */
+  public Duration getMachineLossTimeout(Stream<String> machines) {
+    return machines
+        .flatMap(machine -> Stream.ofNullable(timeoutsByMachine.get(machine)))
+        .map(DetectionTimeouts::getMachineLossTimeout)
+        .max(Comparator.naturalOrder())
+        .orElseGet(() -> new DetectionTimeouts(config, renewalInterval).getMachineLossTimeout());
   }
 
   private void updateStates() {
@@ -130,7 +145,8 @@ public final class FailureDetector {
     long stallNanos = startNanos - nextUpdateNanos;
     long nextNanos = startNanos + MAX_UPDATE_INTERVAL_NANOS;
     boolean hasChanged = false;
-    timeouts.updateTimeouts(startNanos, workers.size());
+    int workerCount = workers.size();
+    timeoutsByMachine.values().forEach(timeouts -> timeouts.updateTimeouts(startNanos));
     for (Iterator<WorkerLiveness> iterator = workers.values().iterator(); iterator.hasNext(); ) {
       WorkerLiveness liveness = iterator.next();
       hasChanged |= liveness.readHeartbeat();
@@ -145,6 +161,11 @@ public final class FailureDetector {
       } else {
         nextNanos = Math.min(nextNanos, liveness.getNextUpdateNanos(startNanos));
       }
+    }
+    if (workers.size() < workerCount) {
+      timeoutsByMachine
+          .values()
+          .retainAll(workers.values().stream().map(WorkerLiveness::getTimeouts).collect(toSet()));
     }
     nextUpdateNanos = Long.MAX_VALUE;
     requestUpdateAt(Math.max(nextNanos, startNanos + MIN_UPDATE_INTERVAL_NANOS));

@@ -73,6 +73,10 @@ public final class WorkerLiveness {
     }
   }
 
+  DetectionTimeouts getTimeouts() {
+    return timeouts;
+  }
+
   /** Returns 0 before the first heartbeat. */
   long getHeartbeatSequence() {
     return heartbeatSequence;

@@ -157,9 +157,9 @@ public final class Membership implements LeaderComponent {
     return needlessRollbacks.getRollbackCount();
   }
 
-  /** Returns the silence after which a machine that answers no probe counts as lost at present. */
+  /** Returns the longest silence that a member's machine needs at present to count as lost. */
   public Duration getMachineLossTimeout() {
-    return detector.getMachineLossTimeout();
+    return detector.getMachineLossTimeout(members.stream().map(WorkerSession::getMachine));
   }
 
   /** Returns the known workers of {@code machine}, including silent ones that may return. */

@@ -95,6 +95,10 @@ public final class WorkerSession {
     return descriptor.getName();
   }
 
+  public String getMachine() {
+    return descriptor.getMachine();
+  }
+
   public String getAddress() {
     return descriptor.getHost() + ":" + descriptor.getPort();
   }

@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  * @param lagMs an upper bound on the age of the input that the job has not processed
  * @param recordsPerSecond like {@code queriesPerSecond}, of the workers with a current sample
  * @param needlessRollbackCount this leader's attempts whose evicted workers all returned
- * @param machineLossTimeoutMs the silence after which a machine counts as lost at present
+ * @param machineLossTimeoutMs the longest silence that a member's machine needs to count as lost
  * @param waitReasons everything that currently prevents serving, checkpoints, output or a planned
  *     move
  * @param redundancyGaps why the loss of one machine could need the store or end the quorum

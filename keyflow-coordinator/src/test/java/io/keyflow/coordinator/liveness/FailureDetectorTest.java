@@ -15,13 +15,19 @@ import io.keyflow.testsupport.runtime.SimulatedNetwork;
 import io.keyflow.testsupport.runtime.SimulatedProcess;
 import java.time.Duration;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 /** One coordinator's states with the default settings. All times are virtual. */
 public class FailureDetectorTest {
   private static final Duration RENEWAL_INTERVAL = ofMillis(50);
   private static final WorkerDescriptor WORKER =
-      WorkerDescriptor.newBuilder().setIncarnation(1).setHost("worker").setPort(7000).build();
+      WorkerDescriptor.newBuilder()
+          .setIncarnation(1)
+          .setHost("worker")
+          .setMachine("machine-1")
+          .setPort(7000)
+          .build();
 
   public record Sections(RecoveryConfig recovery) {}
 
@@ -161,13 +167,13 @@ public class FailureDetectorTest {
 
     interruptMachine(ofMillis(280));
 
-    assertThat(detector.getMachineLossTimeout()).isBetween(ofMillis(400), ofMillis(420));
+    assertThat(getLossTimeout(WORKER)).isBetween(ofMillis(400), ofMillis(420));
     interruptMachine(ofMillis(350));
     assertThat(getStateAfterMachineGap(ofMillis(450))).isEqualTo(LivenessState.SUSPECTED);
 
     sendHeartbeatsFor(Duration.ofMinutes(10).plusSeconds(1));
 
-    assertThat(detector.getMachineLossTimeout()).isEqualTo(ofMillis(340));
+    assertThat(getLossTimeout(WORKER)).isEqualTo(ofMillis(340));
   }
 
   @Test
@@ -176,10 +182,10 @@ public class FailureDetectorTest {
 
     interruptMachine(ofMillis(700));
     interruptMachine(ofMillis(700));
-    assertThat(detector.getMachineLossTimeout()).isEqualTo(ofMillis(680));
+    assertThat(getLossTimeout(WORKER)).isEqualTo(ofMillis(680));
 
     interruptMachine(ofMillis(700));
-    assertThat(detector.getMachineLossTimeout()).isEqualTo(ofMillis(1050));
+    assertThat(getLossTimeout(WORKER)).isEqualTo(ofMillis(1050));
   }
 
   @Test
@@ -202,7 +208,7 @@ public class FailureDetectorTest {
     events.runFor(ofMillis(280));
     sendHeartbeats();
 
-    assertThat(detector.getMachineLossTimeout()).isEqualTo(ofMillis(340));
+    assertThat(getLossTimeout(WORKER)).isEqualTo(ofMillis(340));
   }
 
   @Test
@@ -220,17 +226,27 @@ public class FailureDetectorTest {
   }
 
   @Test
-  void lengthensTheProbeTimeoutWithTheWorkerCount() {
+  void keepsTheTimeoutAtAnyWorkerCount() {
     for (int incarnation = 1; incarnation <= 1_024; incarnation++) {
       recordHeartbeat(WORKER.toBuilder().setIncarnation(incarnation).build(), 1);
-      if (incarnation == 200) {
-        events.runFor(RENEWAL_INTERVAL);
-        assertThat(detector.getMachineLossTimeout()).isEqualTo(ofMillis(340));
-      }
     }
     events.runFor(RENEWAL_INTERVAL);
 
-    assertThat(detector.getMachineLossTimeout()).isEqualTo(ofMillis(555));
+    assertThat(getLossTimeout(WORKER)).isEqualTo(ofMillis(340));
+  }
+
+  /** L12. */
+  @Test
+  void lengthensOnlyTheTimeoutOfTheMachineThatHadTheGap() {
+    WorkerDescriptor other =
+        WORKER.toBuilder().setIncarnation(2).setHost("other").setMachine("machine-2").build();
+    recordHeartbeat(other, 1);
+    sendHeartbeats();
+
+    interruptMachine(ofMillis(700));
+
+    assertThat(getLossTimeout(WORKER)).isEqualTo(ofMillis(680));
+    assertThat(getLossTimeout(other)).isEqualTo(ofMillis(340));
   }
 
   @Test
@@ -268,6 +284,10 @@ public class FailureDetectorTest {
     LivenessState state = getState();
     sendHeartbeats();
     return state;
+  }
+
+  private Duration getLossTimeout(WorkerDescriptor descriptor) {
+    return detector.getMachineLossTimeout(Stream.of(descriptor.getMachine()));
   }
 
   private LivenessState getState() {

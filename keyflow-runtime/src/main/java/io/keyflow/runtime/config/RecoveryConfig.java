@@ -9,7 +9,7 @@ public record RecoveryConfig(
     @Setting(
             defaultValue = "215ms",
             description =
-                "How long a silent worker's machine may leave connection requests unanswered before a new attempt starts without the worker. They begin after 2.5 times `lease.renewal-interval`. Grows with the worker count and after near misses.")
+                "How long a silent worker's machine may leave connection requests unanswered before a new attempt starts without the worker. They begin after 2.5 times `lease.renewal-interval`. Grows for a machine that has had near misses.")
         Duration probeTimeout,
     @Setting(
             defaultValue = "500ms",
@@ -19,7 +19,7 @@ public record RecoveryConfig(
     @Setting(
             defaultValue = "1100ms",
             description =
-                "Heartbeat silence after which a new attempt starts without a worker whose machine still answers. Grows to at most twice this after repeated near misses.")
+                "Heartbeat silence after which a new attempt starts without a worker whose machine still answers. Grows to at most twice this for a machine with repeated near misses.")
         Duration evictionTimeout,
     @Setting(
             defaultValue = "10s",

@@ -248,10 +248,13 @@ class FailureDetectionScenarioTest extends SimulationScenario {
     assertThat(cluster.getEventCount("needless_rollback")).isOne();
     assertThat(driver.getStatus().machineLossTimeoutMs()).isGreaterThan(500);
 
-    injector.freezeMachine(2, ofMillis(400));
+    injector.freezeMachine(1, ofMillis(400));
     runForSeconds(5);
-
     assertThat(getAttempt()).isEqualTo(2);
+
+    // L12.
+    injector.loseMachine(2, PERMANENT);
+    assertThat(waitForAttempt(3)).isLessThan(MACHINE_LOSS_TIMEOUT.plus(SLACK));
   }
 
   @Test
