@@ -40,6 +40,12 @@ public interface NodeEnvironment {
     return CpuContention.NONE;
   }
 
+  /**
+   * Keeps {@code coreCount} cores busy in the background for {@code duration}, in place of any
+   * earlier such load.
+   */
+  default void generateCpuLoad(double coreCount, Duration duration) {}
+
   Scheduler createScheduler(String name);
 
   /**

@@ -157,6 +157,12 @@ public record AssignmentPlanner(
         balancer -> balancer.rebalanceKeyGroups(donors));
   }
 
+  /** Like {@link #planAssignment} for the current owners, but moves no key group. */
+  public Optional<Assignment> planSplitMoves(
+      List<SplitId> splits, Map<String, Set<Long>> excludedReaders) {
+    return plan(current, listWorkers(current), splits, excludedReaders, Set.of(), _ -> true);
+  }
+
   /** Returns, by incarnation, the usage of each worker of {@code assignment}. */
   public Map<Long, WorkerUsage> measureUsage(Assignment assignment) {
     var weights = new Weights(profile, estimateBytes(), assignment.getWorkersCount());

@@ -99,6 +99,12 @@ final class AttemptLauncher {
     return findOrCreatePlan(workers, job, true);
   }
 
+  /** Plans the splits of the current {@code owners} again. They keep their key groups. */
+  Optional<Assignment> planSplitMoves(List<WorkerSession> owners, JobDescriptor job) {
+    return load.createPlanner(owners)
+        .planSplitMoves(getSplits(job), sourceAccess.getExcludedIncarnations());
+  }
+
   private Optional<Assignment> findOrCreatePlan(
       List<WorkerSession> workers, JobDescriptor job, boolean readsStore) {
     if (feasiblePlan != null && feasiblePlan.readsStore() != readsStore) {

@@ -127,6 +127,14 @@ final class Rebalancer {
       return Decision.NONE;
     }
     List<WorkerSession> workers = listOwners();
+    if (!needsAttempt
+        && straggler.isEmpty()
+        && draining.isEmpty()
+        && joining.isEmpty()
+        && workers.stream().anyMatch(membership::isDegraded)) {
+      // A whole plan would give a degraded machine further key groups in place of its splits.
+      return decideSplitMove(job).orElse(Decision.NONE);
+    }
     workers.removeIf(membership::isDraining);
     straggler.ifPresent(fault -> workers.removeAll(fault.workers()));
     workers.addAll(joining);
@@ -170,7 +178,7 @@ final class Rebalancer {
       return Optional.empty();
     }
     return launcher
-        .planAssignment(listOwners(), job)
+        .planSplitMoves(listOwners(), job)
         .filter(target -> !target.equals(context.getAssignment()))
         .map(target -> new Decision.HandOver(target, description));
   }

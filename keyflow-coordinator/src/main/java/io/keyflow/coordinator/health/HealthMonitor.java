@@ -14,9 +14,11 @@ import io.keyflow.protocol.manifest.SplitId;
 import io.keyflow.runtime.Backoff;
 import io.keyflow.runtime.config.RecoveryConfig;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collections;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -25,8 +27,8 @@ import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 
 /**
- * Selects at most one member or machine at a time for removal because it is hung, unreachable, slow
- * or cut off from the store.
+ * Selects one fault at a time whose members are removed: they are hung, unreachable, slow, cut off
+ * from the store or on degraded machines.
  *
  * <p>If the same fault appears soon after a removal on a worker that inherited key groups or
  * splits, it has followed the data. The monitor then only reports it, and tries again after an
@@ -39,11 +41,8 @@ public final class HealthMonitor implements LeaderComponent {
   /** A fault counts as inherited if it starts within this many unhealthy timeouts of a removal. */
   private static final int INHERITANCE_WINDOW_TIMEOUT_COUNT = 2;
 
-  /** One machine in this many, and at least one, may be drained as degraded (S4). */
-  private static final int MACHINES_PER_DRAINED_MACHINE = 10;
-
-  /** Up to this fraction of its state capacity, a worker also has memory for as many backups. */
-  private static final double MAX_PROTECTED_CAPACITY_FRACTION = 0.7;
+  /** Bounds the state that one handoff moves, and the length of its cause. */
+  private static final int MAX_MACHINES_PER_DRAIN = 16;
 
   /** Statistics arrive once a second, while a recovery has many steps in a few milliseconds. */
   private static final Duration STRAGGLER_CHECK_INTERVAL = Duration.ofMillis(100);
@@ -60,12 +59,13 @@ public final class HealthMonitor implements LeaderComponent {
   private final Membership membership;
   private final Quarantine quarantine;
   private final StragglerDetector stragglers;
+  private final DegradedMachines degradedMachines;
   private final ConnectivityDetector connectivity;
   private final LeaseLossDetector leaseLoss;
   private final StoreAccessDetector storeAccess;
-  private List<StragglerDetector.Straggler> latestStragglers = List.of();
   private long nextStragglerCheckNanos;
-  private List<WorkerFault> slownessFaults = List.of();
+  private final Map<WorkerFault, String> drainRefusals = new LinkedHashMap<>();
+  private Optional<WorkerFault> slownessFault = Optional.empty();
   private Optional<WorkerFault> sustainedFault = Optional.empty();
   private Optional<Removal> plannedRemoval = Optional.empty();
   private Optional<Removal> lastRemoval = Optional.empty();
@@ -80,6 +80,7 @@ public final class HealthMonitor implements LeaderComponent {
     this.membership = membership;
     this.quarantine = new Quarantine(context);
     this.stragglers = new StragglerDetector(config.unhealthyTimeout(), context.getNowNanos());
+    this.degradedMachines = new DegradedMachines(context, membership, stragglers, quarantine);
     this.connectivity = new ConnectivityDetector(membership, this::canRunWithout);
     this.leaseLoss = new LeaseLossDetector(context, membership, followerViews);
     this.storeAccess = new StoreAccessDetector(membership, checkpoints);
@@ -93,7 +94,8 @@ public final class HealthMonitor implements LeaderComponent {
   /** Returns whether the worker gets key groups only if the job cannot run without it. */
   public boolean isQuarantined(WorkerSession worker) {
     return quarantine.isQuarantined(worker)
-        || (quarantine.wasEvicted(worker) && stragglers.isLate(worker.getDescriptor().getMachine()))
+        || degradedMachines.isExcluded(worker.getMachine())
+        || (quarantine.wasEvicted(worker) && stragglers.isLate(worker.getMachine()))
         || getRemovalCause().filter(fault -> isOnFaultyMachine(worker, fault)).isPresent();
   }
 
@@ -135,7 +137,12 @@ public final class HealthMonitor implements LeaderComponent {
     }
     Optional<List<WorkerSession>> previousWorkers = sustainedFault.map(WorkerFault::workers);
     long nowNanos = context.getNowNanos();
-    slownessFaults = findStragglers(nowNanos);
+    if (nowNanos >= nextStragglerCheckNanos || slownessFault.filter(this::isRemoved).isPresent()) {
+      nextStragglerCheckNanos = nowNanos + STRAGGLER_CHECK_INTERVAL.toNanos();
+      slownessFault = selectSlownessFault(findStragglers(nowNanos));
+      stragglers.getEvidenceByDegradedMachine().forEach(degradedMachines::recordDegradation);
+    }
+    degradedMachines.updateMachines();
     sustainedFault =
         Stream.of(
                 findHungWorker(),
@@ -148,9 +155,7 @@ public final class HealthMonitor implements LeaderComponent {
                     .filter(this::isSustained),
                 storeAccess.findFault(nowNanos).filter(this::isSustained),
                 getRemovalCause().filter(this::isLeaving),
-                slownessFaults.stream()
-                    .filter(fault -> findDrainRefusal(fault).isEmpty())
-                    .findFirst())
+                slownessFault)
             .flatMap(Optional::stream)
             .findFirst();
     if (sustainedFault.isPresent()
@@ -169,17 +174,15 @@ public final class HealthMonitor implements LeaderComponent {
     sustainedFault.ifPresent(fault -> reasons.add(createWaitReason(fault, consequence)));
     replaceSlowViewReasons(reasons);
     ClientAddressConflicts.collectWaitReasons(membership.getMembers(), reasons);
-    for (WorkerFault fault : slownessFaults) {
-      if (!isLeaving(fault)) {
-        findDrainRefusal(fault).ifPresent(refusal -> reasons.add(createWaitReason(fault, refusal)));
-      }
-    }
-    for (WorkerFault fault : quarantine.listDrainedMachines()) {
-      reasons.add(
-          createWaitReason(
-              fault,
-              "It has been drained, and gets key groups again after its quarantine or a restart of its workers."));
-    }
+    Set<String> reportedMachines =
+        new HashSet<>(sustainedFault.map(WorkerFault::getMachines).orElse(Set.of()));
+    drainRefusals.forEach(
+        (fault, refusal) -> {
+          if (reportedMachines.addAll(fault.getMachines())) {
+            reasons.add(createWaitReason(fault, "It is not drained, because " + refusal + "."));
+          }
+        });
+    degradedMachines.collectWaitReasons(reasons, reportedMachines);
   }
 
   /** A read also takes long if its thread is not running. {@link Membership} has added those. */
@@ -212,67 +215,35 @@ public final class HealthMonitor implements LeaderComponent {
         fault.message() + ". " + consequence);
   }
 
-  /** Returns why the degraded machine that {@code fault} concerns must keep its key groups (S4). */
-  private Optional<String> findDrainRefusal(WorkerFault fault) {
-    if (fault.kind() != WorkerFault.Kind.DEGRADED_MACHINE) {
-      return Optional.empty();
+  /** Returns all degraded machines that may be drained together (S4), or else one slow worker. */
+  private Optional<WorkerFault> selectSlownessFault(List<WorkerFault> faults) {
+    drainRefusals.clear();
+    WorkerFault selected = null;
+    for (WorkerFault fault : faults) {
+      if (fault.kind() != WorkerFault.Kind.DEGRADED_MACHINE) {
+        return Optional.of(selected == null ? fault : selected);
+      }
+      WorkerFault merged = selected == null ? fault : selected.merge(fault);
+      Optional<String> refusal = degradedMachines.findDrainRefusal(merged.getMachines());
+      refusal.ifPresent(text -> drainRefusals.put(fault, text));
+      selected = refusal.isEmpty() ? merged : selected;
+      if (merged.getMachines().size() == MAX_MACHINES_PER_DRAIN) {
+        break;
+      }
     }
-    List<WorkerSession> remaining =
-        membership.getMembers().stream()
-            .filter(
-                member ->
-                    membership.isOwner(member)
-                        && !membership.isDraining(member)
-                        && !isOnFaultyMachine(member, fault))
-            .toList();
-    int drainedCount = quarantine.listDrainedMachines().size();
-    long machineCount =
-        1
-            + drainedCount
-            + remaining.stream()
-                .map(member -> member.getDescriptor().getMachine())
-                .distinct()
-                .count();
-    if (drainedCount >= Math.max(1, machineCount / MACHINES_PER_DRAINED_MACHINE)) {
-      return Optional.of(
-          "It is not drained, because %d of %d machines already are."
-              .formatted(drainedCount, machineCount));
-    }
-    return canHoldState(
-            remaining,
-            context.getConfig().checkpoint().backups() ? MAX_PROTECTED_CAPACITY_FRACTION : 1)
-        ? Optional.empty()
-        : Optional.of(
-            "It is not drained, because the other machines lack the memory for its key groups and backups. Add workers or memory.");
-  }
-
-  private boolean canHoldState(List<WorkerSession> workers, double capacityFraction) {
-    double capacityBytes =
-        workers.stream()
-            .mapToDouble(
-                worker ->
-                    worker.getStateCapacityBytes() == 0
-                        ? Double.POSITIVE_INFINITY
-                        : (double) worker.getStateCapacityBytes())
-            .sum();
-    return membership.getMembers().stream()
-            .filter(membership::isOwner)
-            .mapToDouble(member -> (double) member.getStatistics().getStateBytes())
-            .sum()
-        <= capacityFraction * capacityBytes;
+    return Optional.ofNullable(selected);
   }
 
   private boolean canRunWithout(WorkerFault fault) {
-    return canHoldState(
-        membership.getMembers().stream()
-            .filter(member -> !fault.workers().contains(member))
-            .toList(),
-        1);
+    List<WorkerSession> remaining = new ArrayList<>(membership.getMembers());
+    remaining.removeAll(Set.copyOf(fault.workers()));
+    return SpareCapacity.computeMemoryUsage(
+            membership.getMembers().stream().filter(membership::isOwner).toList(), remaining)
+        <= 1;
   }
 
   private static boolean isOnFaultyMachine(WorkerSession worker, WorkerFault fault) {
-    return (fault.kind() == WorkerFault.Kind.DEGRADED_MACHINE || fault.workers().size() > 1)
-        && worker.getDescriptor().getMachine().equals(fault.getMachine());
+    return fault.getMachines().contains(worker.getMachine());
   }
 
   private void quarantineWorkers(WorkerFault fault) {
@@ -281,8 +252,12 @@ public final class HealthMonitor implements LeaderComponent {
             membership.getStandbys().stream().filter(standby -> isOnFaultyMachine(standby, fault)))
         .distinct()
         .forEach(quarantine::recordUnhealthy);
-    if (fault.kind() == WorkerFault.Kind.DEGRADED_MACHINE) {
-      quarantine.recordDrainedMachine(fault);
+    // The stalls of a machine's only worker are found sooner than those of the machine.
+    String machine = fault.workers().getFirst().getMachine();
+    if (fault.kind() == WorkerFault.Kind.SLOW
+        && stragglers.isLate(machine)
+        && membership.listMachineWorkers(machine).size() == 1) {
+      degradedMachines.recordDegradation(machine, fault.message());
     }
   }
 
@@ -335,16 +310,12 @@ public final class HealthMonitor implements LeaderComponent {
   }
 
   private List<WorkerFault> findStragglers(long nowNanos) {
-    if (nowNanos >= nextStragglerCheckNanos) {
-      nextStragglerCheckNanos = nowNanos + STRAGGLER_CHECK_INTERVAL.toNanos();
-      boolean isCaughtUp =
-          MetadataQueries.isServing(context.getMetadata())
-              && membership.getJobLagMillis() < MIN_BACKLOG_LAG.toMillis();
-      latestStragglers =
-          stragglers.findStragglers(
-              MemberLoad.measureMembers(membership.getMembers()), isCaughtUp, nowNanos);
-    }
-    return latestStragglers.stream()
+    boolean isCaughtUp =
+        MetadataQueries.isServing(context.getMetadata())
+            && membership.getJobLagMillis() < MIN_BACKLOG_LAG.toMillis();
+    return stragglers
+        .findStragglers(MemberLoad.measureMembers(membership.getMembers()), isCaughtUp, nowNanos)
+        .stream()
         .flatMap(
             straggler ->
                 membership
@@ -433,6 +404,8 @@ public final class HealthMonitor implements LeaderComponent {
       WorkerFault fault, BitSet keyGroups, Set<SplitId> splits, Removal removal) {
     return fault.kind() == removal.fault().kind()
         && fault.kind() != WorkerFault.Kind.UNREACHABLE
+        && (fault.kind() != WorkerFault.Kind.DEGRADED_MACHINE
+            || fault.sinceNanos() >= removal.timeNanos())
         && fault.sinceNanos() - removal.timeNanos()
             < INHERITANCE_WINDOW_TIMEOUT_COUNT * config.unhealthyTimeout().toNanos()
         && (keyGroups.intersects(removal.keyGroups())

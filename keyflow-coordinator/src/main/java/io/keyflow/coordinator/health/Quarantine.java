@@ -9,10 +9,8 @@ import io.keyflow.runtime.Backoff;
 import io.keyflow.runtime.config.RecoveryConfig;
 import java.time.Duration;
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.TreeMap;
 
 /**
  * Delays the return of removed workers, so that a faulty one cannot cause attempt after attempt. An
@@ -30,7 +28,6 @@ final class Quarantine {
   private final RecoveryConfig config;
   private final Map<Long, Entry> unhealthyByIncarnation = new HashMap<>();
   private final Map<String, Entry> lostByName = new HashMap<>();
-  private final Map<String, WorkerFault> faultsByDrainedMachine = new TreeMap<>();
   private final Map<String, Long> evictedIncarnationsByName = new HashMap<>();
   private Attempt observedAttempt;
 
@@ -93,18 +90,11 @@ final class Quarantine {
     observedAttempt = context.getMetadata().getAttempt();
   }
 
-  void recordDrainedMachine(WorkerFault fault) {
-    faultsByDrainedMachine.put(fault.getMachine(), fault);
-  }
-
-  /** Returns the fault of each drained machine that still has a quarantined worker. */
-  List<WorkerFault> listDrainedMachines() {
-    faultsByDrainedMachine
-        .values()
-        .removeIf(fault -> fault.workers().stream().noneMatch(this::isQuarantined));
-    return faultsByDrainedMachine.values().stream()
-        .filter(fault -> fault.workers().stream().anyMatch(WorkerSession::isConnected))
-        .toList();
+  /** Ends the quarantine of an unhealthy worker, whose next one is still twice as long. */
+  void release(WorkerSession worker) {
+    unhealthyByIncarnation.computeIfPresent(
+        worker.getIncarnation(),
+        (_, entry) -> new Entry(entry.removalCount(), context.getNowNanos()));
   }
 
   void recordUnhealthy(WorkerSession worker) {

@@ -57,6 +57,8 @@ final class SlownessHistory {
     private final long startNanos;
     private final boolean followsSteadyState;
     private boolean hasLongStall;
+    private boolean isDrainConfirmed;
+    private double slowSeconds;
     private double remainingGapSeconds;
     private double seconds;
     private double recordCount;
@@ -114,6 +116,7 @@ final class SlownessHistory {
       return;
     }
     period.seconds += job.stepSeconds();
+    period.slowSeconds += gapChangeSeconds > 0 ? job.stepSeconds() : 0;
     period.recordCount += job.stepSeconds() * load.recordsPerSecond();
     period.machineBusySeconds += job.stepSeconds() * load.machineUtilization();
     period.cpuCostSum += job.stepSeconds() * load.cpuNanosPerRecord();
@@ -135,6 +138,14 @@ final class SlownessHistory {
     return period != null && period.hasLongStall;
   }
 
+  void confirmDrain() {
+    requireNonNull(period).isDrainConfirmed = true;
+  }
+
+  boolean isDrainConfirmed() {
+    return period != null && period.isDrainConfirmed;
+  }
+
   boolean isInSlowPeriod() {
     return period != null;
   }
@@ -145,6 +156,11 @@ final class SlownessHistory {
 
   boolean hasLasted(Duration duration, JobSample job) {
     return period != null && job.nowNanos() - period.startNanos >= duration.toNanos();
+  }
+
+  /** Like {@link #hasLasted}, without the gaps. */
+  boolean hasBeenSlowFor(Duration duration) {
+    return period != null && period.slowSeconds >= duration.toNanos() / 1e9;
   }
 
   /** Returns whether a record has cost over {@code factor} times the median CPU time. */

@@ -5,6 +5,7 @@ import io.keyflow.coordinator.leader.LeaderContext;
 import io.keyflow.coordinator.leader.StepPhase;
 import io.keyflow.coordinator.membership.Membership;
 import io.keyflow.coordinator.membership.WorkerSession;
+import io.keyflow.coordinator.metadata.MetadataQueries;
 import io.keyflow.coordinator.status.WaitReason;
 import io.keyflow.protocol.control.CoordinatorMessage;
 import io.keyflow.protocol.control.ProbeSources;
@@ -23,11 +24,12 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.BinaryOperator;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * Decides which workers may read each source. A worker whose probes fail while another's succeed is
  * excluded from that source's splits, and keeps its key groups. An outage that all workers share
- * excludes nobody.
+ * excludes nobody. The workers of degraded machines are excluded too, if others can read (S4).
  *
  * <p>A new leader derives the exclusions again, because a worker reports its probes until one
  * succeeds.
@@ -68,8 +70,11 @@ public final class SourceAccess implements LeaderComponent {
 
   /** Returns, by source, the incarnations that the next assignment should give no splits. */
   public Map<String, Set<Long>> getExcludedIncarnations() {
-    return observations.keySet().stream()
-        .filter(reader -> isExcluded(reader) || isFailingWithoutSplits(reader))
+    return Stream.concat(
+            observations.keySet().stream()
+                .filter(reader -> isExcluded(reader) || isFailingWithoutSplits(reader)),
+            context.getMetadata().getJob().getSourcesList().stream()
+                .flatMap(source -> listDegradedReaders(source).stream()))
         .collect(
             Collectors.groupingBy(
                 Reader::source,
@@ -95,11 +100,17 @@ public final class SourceAccess implements LeaderComponent {
   public List<String> describeMoves() {
     List<String> reasons = new ArrayList<>();
     for (String source : context.getMetadata().getJob().getSourcesList()) {
+      Set<Reader> degraded = listDegradedReaders(source);
+      // Unlike a failure, a degraded reader is never worth a rollback.
+      if (MetadataQueries.isServing(context.getMetadata())
+          && degraded.stream().anyMatch(reader -> countSplits(reader) > 0)) {
+        reasons.add("take the splits of source '%s' from degraded machines".formatted(source));
+      }
       IntSummaryStatistics splitCounts =
           membership.getMembers().stream()
               .filter(membership::isOwner)
               .map(member -> new Reader(source, member))
-              .filter(reader -> !isExcluded(reader))
+              .filter(reader -> !isExcluded(reader) && !degraded.contains(reader))
               .mapToInt(this::countSplits)
               .summaryStatistics();
       if (splitCounts.getCount() == 0) {
@@ -159,6 +170,26 @@ public final class SourceAccess implements LeaderComponent {
                         .formatted(describeFailure(reader), observation.error())));
           }
         });
+  }
+
+  private Set<Reader> listDegradedReaders(String source) {
+    Set<Reader> degraded =
+        membership.getWorkers().stream()
+            .filter(membership::isDegraded)
+            .map(worker -> new Reader(source, worker))
+            .collect(Collectors.toSet());
+    boolean hasOtherReader =
+        !degraded.isEmpty()
+            && membership.getMembers().stream()
+                .filter(member -> membership.isOwner(member) && !member.isSuspected())
+                .map(member -> new Reader(source, member))
+                .anyMatch(
+                    reader ->
+                        !degraded.contains(reader)
+                            && !isExcluded(reader)
+                            && !(observations.containsKey(reader)
+                                && isFailingWithoutSplits(reader)));
+    return hasOtherReader ? degraded : Set.of();
   }
 
   private void collectObservations() {

@@ -7,6 +7,7 @@ import static java.util.stream.Collectors.toSet;
 import io.keyflow.coordinator.health.SlownessHistory.Durations;
 import io.keyflow.coordinator.health.SlownessHistory.JobSample;
 import io.keyflow.coordinator.membership.WorkerRates;
+import io.keyflow.coordinator.membership.WorkerSession;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -17,6 +18,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.function.ToDoubleFunction;
 
 /**
@@ -42,7 +44,7 @@ final class StragglerDetector {
   private static final Duration MAX_WORKER_GAP = Duration.ofMillis(1500);
 
   /** A degraded machine is late in bursts, with up to this many unhealthy timeouts between them. */
-  private static final double MAX_MACHINE_GAP_TIMEOUT_COUNT = 1.6;
+  private static final double MAX_MACHINE_GAP_TIMEOUT_COUNT = 4;
 
   /** One late second of a machine outweighs at most this many punctual ones. */
   private static final double MAX_LATE_SAMPLE_WEIGHT = 6;
@@ -73,6 +75,8 @@ final class StragglerDetector {
 
   private final Map<String, Straggler> lastResultsByMachine = new HashMap<>();
   private final Set<String> lateMachines = new HashSet<>();
+  private final Map<String, String> evidenceByDegradedMachine = new TreeMap<>();
+  private double medianSeverity;
   private long lastUpdateNanos;
   private long caughtUpSinceNanos;
   private long isolatedSinceNanos;
@@ -123,11 +127,12 @@ final class StragglerDetector {
         .keySet()
         .retainAll(machines.stream().map(machine -> machine.load().incarnation()).collect(toSet()));
 
-    double medianSeverity = computeMedian(machines, machine -> machine.delay().getSeverity());
+    medianSeverity = computeMedian(machines, machine -> machine.delay().getSeverity());
     List<Straggler> stragglers = new ArrayList<>();
     lateMachines.clear();
+    evidenceByDegradedMachine.clear();
     for (Machine machine : machines) {
-      SlownessHistory history = recordMachine(machine, medianSeverity, job);
+      SlownessHistory history = recordMachine(machine, job);
       Optional<Straggler> degraded = evaluateMachine(machine, history, job);
       degraded.ifPresent(stragglers::add);
       // The handoff of one worker would delay that of its whole machine, or evade S4's limits.
@@ -154,6 +159,23 @@ final class StragglerDetector {
   /** Returns whether {@code machine} is in a slow period, however short. */
   boolean isLate(String machine) {
     return lateMachines.contains(machine);
+  }
+
+  /** Returns whether the latest statistics of one machine's workers or standbys are late. */
+  boolean isLateNow(List<WorkerSession> workers) {
+    MemberLoad load = MemberLoad.averageMachine(MemberLoad.measureMembers(workers));
+    return computeSeverity(MachineDelay.measureDelay(load, 0, true)) > 1;
+  }
+
+  /** Returns the machines whose latest sample was late, after a shorter time than a drain needs. */
+  Map<String, String> getEvidenceByDegradedMachine() {
+    return evidenceByDegradedMachine;
+  }
+
+  private double computeSeverity(MachineDelay delay) {
+    return medianSeverity >= 1
+        ? 0
+        : delay.getSeverity() / Math.max(1, MIN_MACHINE_DELAY_RATIO * medianSeverity);
   }
 
   private static List<Machine> groupByMachine(
@@ -197,15 +219,12 @@ final class StragglerDetector {
         && job.nowNanos() - isolatedSinceNanos >= duration.toNanos();
   }
 
-  private SlownessHistory recordMachine(Machine machine, double medianSeverity, JobSample job) {
+  private SlownessHistory recordMachine(Machine machine, JobSample job) {
     SlownessHistory history =
         machineHistories.computeIfAbsent(
             machine.load().incarnation(),
             _ -> new SlownessHistory(machineDurations, job.nowNanos()));
-    double severity =
-        medianSeverity >= 1
-            ? 0
-            : machine.delay().getSeverity() / Math.max(1, MIN_MACHINE_DELAY_RATIO * medianSeverity);
+    double severity = computeSeverity(machine.delay());
     // The square lets a period end soon on a machine that stays at an ordinary fraction of a limit.
     double weight = Math.min(MAX_LATE_SAMPLE_WEIGHT, severity * severity - 1);
     history.recordSample(machine.load(), weight * job.stepSeconds(), job);
@@ -222,35 +241,45 @@ final class StragglerDetector {
   /** A result arises in a late sample, and holds until its slow period ends. */
   private Optional<Straggler> evaluateMachine(
       Machine machine, SlownessHistory history, JobSample job) {
-    if (!history.hasLasted(machineDurations.shortPeriod(), job)) {
+    boolean isDrainDue = history.hasLasted(machineDurations.shortPeriod(), job);
+    if (!isDrainDue && !history.hasBeenSlowFor(machineDurations.steadyState())) {
       return Optional.empty();
     }
     MemberLoad load = machine.load();
     Optional<Straggler> lastResult =
         Optional.ofNullable(lastResultsByMachine.get(load.machine()))
             .filter(result -> result.incarnation() == load.incarnation());
-    // Warm-up explains neither steal time nor a relapse after a quarantine.
-    boolean needsSteadyState = !MachineDelay.exceedsStealLimit(load) && lastResult.isEmpty();
+    boolean isWarm = !history.exceedsCpuCost(MAX_WARM_CPU_COST);
+    // Warm-up explains neither steal time, nor a relapse, nor a delay beside idle processors.
+    boolean isIndependentOfLoad =
+        MachineDelay.exceedsStealLimit(load)
+            || lastResult.isPresent()
+            || (isWarm && history.hasUnusedProcessors());
     boolean isConclusive =
         history.hasLongStall()
-            || (history.isConclusive(job, false) && !history.exceedsCpuCost(MAX_WARM_CPU_COST))
-            || (!needsSteadyState && job.isCaughtUpFor(machineDurations.steadyState()));
+            || (isWarm && history.isConclusive(job, false))
+            || (isIndependentOfLoad && job.isCaughtUpFor(machineDurations.steadyState()));
     // Steal time alone harms nobody (S3).
     boolean isHarmful =
         machine.delay().measure() != MachineDelay.Measure.STEAL
             || load.lateHeartbeatsPerSecond() > 0
             || !job.isCaughtUp();
-    if (machine.delay().getSeverity() > 1 && isHarmful && isConclusive) {
-      var result =
-          new Straggler(
-              load.incarnation(),
-              true,
-              machine.delay().formatEvidence(),
-              history.getPeriodStartNanos());
-      lastResultsByMachine.put(load.machine(), result);
-      return Optional.of(result);
+    if (computeSeverity(machine.delay()) > 1 && isHarmful && isConclusive) {
+      String evidence = machine.delay().formatEvidence();
+      evidenceByDegradedMachine.put(load.machine(), evidence);
+      lastResult =
+          Optional.of(
+              new Straggler(load.incarnation(), true, evidence, history.getPeriodStartNanos()));
+      lastResultsByMachine.put(load.machine(), lastResult.get());
+    } else {
+      // A machine that has recovered before its drain was due keeps its key groups.
+      isDrainDue &= history.isDrainConfirmed();
     }
-    return lastResult.filter(result -> result.sinceNanos() == history.getPeriodStartNanos());
+    if (!isDrainDue) {
+      return Optional.empty();
+    }
+    history.confirmDrain();
+    return lastResult;
   }
 
   private static Optional<String> describeSlowness(

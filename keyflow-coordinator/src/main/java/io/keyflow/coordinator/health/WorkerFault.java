@@ -2,6 +2,9 @@ package io.keyflow.coordinator.health;
 
 import io.keyflow.coordinator.membership.WorkerSession;
 import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * Evidence that a member, or every member on one machine, delays the job.
@@ -48,7 +51,19 @@ public record WorkerFault(List<WorkerSession> workers, Kind kind, String message
     return kind != Kind.SLOW && kind != Kind.DEGRADED_MACHINE;
   }
 
-  String getMachine() {
-    return workers.getFirst().getDescriptor().getMachine();
+  /** Returns the machines that the fault concerns as a whole. */
+  Set<String> getMachines() {
+    return kind == Kind.DEGRADED_MACHINE || workers.size() > 1
+        ? workers.stream().map(WorkerSession::getMachine).collect(Collectors.toSet())
+        : Set.of();
+  }
+
+  /** Returns one fault for the workers of both, which begins with the earlier of them. */
+  WorkerFault merge(WorkerFault other) {
+    return new WorkerFault(
+        Stream.concat(workers.stream(), other.workers.stream()).toList(),
+        kind,
+        message + "; " + other.message,
+        Math.min(sinceNanos, other.sinceNanos));
   }
 }

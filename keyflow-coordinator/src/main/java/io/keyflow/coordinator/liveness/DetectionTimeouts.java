@@ -52,8 +52,8 @@ final class DetectionTimeouts {
     return probeTimeoutNanos;
   }
 
-  Duration getMachineLossTimeout() {
-    return Duration.ofNanos(probeDelayNanos + probeTimeoutNanos);
+  long getMachineLossTimeoutNanos() {
+    return probeDelayNanos + probeTimeoutNanos;
   }
 
   long getSuspicionTimeoutNanos() {

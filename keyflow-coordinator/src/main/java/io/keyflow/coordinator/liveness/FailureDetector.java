@@ -10,7 +10,6 @@ import io.keyflow.runtime.Scheduler;
 import io.keyflow.runtime.config.RecoveryConfig;
 import io.keyflow.runtime.transport.Transport;
 import java.time.Duration;
-import java.util.Comparator;
 import java.util.HashMap;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
@@ -133,11 +132,15 @@ public final class FailureDetector {
 
   /** Returns the longest silence that one of {@code machines} needs to count as lost. */
   public Duration getMachineLossTimeout(Stream<String> machines) {
-    return machines
-        .flatMap(machine -> Stream.ofNullable(timeoutsByMachine.get(machine)))
-        .map(DetectionTimeouts::getMachineLossTimeout)
-        .max(Comparator.naturalOrder())
-        .orElseGet(() -> new DetectionTimeouts(config, renewalInterval).getMachineLossTimeout());
+    var configured = new DetectionTimeouts(config, renewalInterval);
+    return Duration.ofNanos(
+        machines
+            .mapToLong(
+                machine ->
+                    timeoutsByMachine
+                        .getOrDefault(machine, configured)
+                        .getMachineLossTimeoutNanos())
+            .reduce(configured.getMachineLossTimeoutNanos(), Math::max));
   }
 
   private void updateStates() {

@@ -70,6 +70,7 @@ public final class Membership implements LeaderComponent {
   private Handoff handoff = Handoff.getDefaultInstance();
   private Set<WorkerSession> suspects = new LinkedHashSet<>();
   private Set<Long> drainedIncarnations = Set.of();
+  private Set<String> degradedMachines = Set.of();
   private AttemptId attempt = AttemptId.NONE;
   private int featureLevel;
 
@@ -198,6 +199,15 @@ public final class Membership implements LeaderComponent {
   public boolean isDraining(WorkerSession worker) {
     return worker.getReport().getDrainRequested()
         || drainedIncarnations.contains(worker.getIncarnation());
+  }
+
+  /** Returns whether the worker's machine should have no splits and hold no backups (S4). */
+  public boolean isDegraded(WorkerSession worker) {
+    return degradedMachines.contains(worker.getMachine());
+  }
+
+  public void setDegradedMachines(Set<String> machines) {
+    degradedMachines = machines;
   }
 
   /**

@@ -151,7 +151,7 @@ public final class BackupController implements LeaderComponent {
         handoff.getPhase() == Handoff.Phase.PHASE_PREPARING ? handoff.getEpoch() : 0,
         MetadataQueries.listLeavingWorkers(context.getMetadata()),
         membership.getMembers().stream()
-            .filter(membership::isDraining)
+            .filter(member -> membership.isDraining(member) || membership.isDegraded(member))
             .map(WorkerSession::getIncarnation)
             .collect(Collectors.toSet()),
         failures.updateFailedHolders());

@@ -48,7 +48,7 @@ public record RecoveryConfig(
     @Setting(
             defaultValue = "60s",
             description =
-                "Time before an unhealthy worker gets key groups again. Doubles with each repetition.")
+                "Time before an unhealthy worker gets key groups again, and for which a degraded machine must stay healthy. Doubles with each repetition.")
         Duration quarantineDuration) {
   public RecoveryConfig {
     checkSetting(

@@ -33,6 +33,7 @@ public final class ProcessEnvironment implements NodeEnvironment {
   private final Executor blockingThreads =
       Executors.newCachedThreadPool(Thread.ofPlatform().name("blocking-", 0).daemon().factory());
   private final CpuContentionSampler contentionSampler = new CpuContentionSampler(Path.of("/proc"));
+  private final CpuLoadGenerator loadGenerator = new CpuLoadGenerator();
   private final int processorCount = Runtime.getRuntime().availableProcessors();
   private final TaskletPause taskletPause = new TaskletPause(System::nanoTime);
   private final String listenHost;
@@ -98,6 +99,11 @@ public final class ProcessEnvironment implements NodeEnvironment {
   @Override
   public CpuContention measureCpuContention(boolean includesCoreWait) {
     return contentionSampler.measureContention(includesCoreWait, getClock().getElapsedNanos());
+  }
+
+  @Override
+  public void generateCpuLoad(double coreCount, Duration duration) {
+    loadGenerator.setLoad(Math.min(coreCount, processorCount), duration);
   }
 
   @Override

@@ -39,6 +39,7 @@ public final class SimulatedProcess implements NodeEnvironment {
   private final Map<String, Scheduler> threadsByName = new HashMap<>();
   private boolean holdsBlockingCalls;
   private long blockingCallCount;
+  private long cpuLoadEndNanos;
   private int pauseCount;
   private boolean isAlive = true;
   private boolean hasLostMachine;
@@ -155,6 +156,15 @@ public final class SimulatedProcess implements NodeEnvironment {
   @Override
   public RandomGenerator getRandom() {
     return events.getRandom();
+  }
+
+  @Override
+  public void generateCpuLoad(double coreCount, Duration duration) {
+    cpuLoadEndNanos = events.getNowNanos() + duration.toNanos();
+  }
+
+  public boolean isGeneratingCpuLoad() {
+    return events.getNowNanos() < cpuLoadEndNanos;
   }
 
   @Override

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.keyflow.coordinator.status.CheckpointKind;
 import io.keyflow.coordinator.status.WaitReason;
+import io.keyflow.protocol.control.WorkerAssignment;
 import io.keyflow.tests.simulation.cluster.ClusterSpec;
 import io.keyflow.tests.simulation.cluster.SimulatedWorker;
 import io.keyflow.tests.simulation.fault.FaultInjector;
@@ -11,6 +12,7 @@ import io.keyflow.tests.simulation.workload.JobShape;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -20,21 +22,26 @@ import org.junit.jupiter.params.provider.ValueSource;
 @Tag("long")
 class MachineFaultScenarioTest extends SimulationScenario {
   @Test
-  void drainsDegradedMachineInOneHandoffAndDoublesItsQuarantine() {
+  void takesTheSplitsOfADegradedMachineThenDrainsItAndKeepsItOut() {
     startCluster(6, 2, Map.of("shuffle.exchange", "gateway"));
+    List<?> keyGroups = listKeyGroups();
+    assertThat(countSplits(1)).isPositive();
 
     new FaultInjector(cluster).degradeMachine(1, PERMANENT);
 
-    assertThat(driver.waitUntilServing(2))
+    Duration splitMoveTime = driver.waitUntilServing(2);
+    assertThat(splitMoveTime).isBetween(Duration.ofSeconds(5), Duration.ofSeconds(10));
+    assertThat(countSplits(1)).isZero();
+    assertThat(listKeyGroups()).isEqualTo(keyGroups);
+    assertThat(splitMoveTime.plus(driver.waitUntilServing(3)))
         .isBetween(Duration.ofSeconds(15), Duration.ofSeconds(20));
     assertThat(listMemberMachines()).containsExactly(0, 0, 2, 2);
     assertThat(waitForReason(WaitReason.Code.DEGRADED_MACHINE).message())
         .startsWith("machine machine-1 is degraded: ");
-    assertThat(driver.waitUntilServing(3))
-        .isBetween(Duration.ofSeconds(55), Duration.ofSeconds(70));
-    assertThat(driver.waitUntilServing(4)).isLessThan(Duration.ofSeconds(20));
-    runForSeconds(110);
-    assertThat(listMemberMachines()).containsExactly(0, 0, 2, 2);
+    runForSeconds(100);
+    cluster.getLeader().getProcess().loseMachine();
+    runForSeconds(100);
+    assertThat(getAssignmentCount()).isEqualTo(3);
     assertThat(cluster.getMembers())
         .flatMap(cluster::getBackups)
         .isNotEmpty()
@@ -43,12 +50,81 @@ class MachineFaultScenarioTest extends SimulationScenario {
   }
 
   @Test
+  void drainsAFifthOfTheMachinesThatAreDegradedFromTheStart() {
+    createCluster(new ClusterSpec(20, 2, 4, JobShape.ALL_FEATURES, Map.of()));
+    List.of(3, 7).forEach(index -> new FaultInjector(cluster).degradeMachine(index, PERMANENT));
+    driver.waitUntilServing(1);
+
+    assertThat(driver.waitUntil(() -> "the drains", () -> cluster.getMembers().size() == 16))
+        .isLessThan(Duration.ofSeconds(25));
+
+    assertThat(listMemberMachines()).doesNotContain(3, 7);
+    assertNoRollback();
+  }
+
+  @Test
+  void keepsOutAMachineThatStallsOnlyUnderLoad() {
+    startCluster(6, 2, Map.of());
+    var injector = new FaultInjector(cluster);
+    var isRepaired = new AtomicBoolean();
+    events.scheduleRepeatedly(
+        () -> Duration.ofSeconds(1),
+        () -> {
+          boolean hasLoad =
+              cluster.getMembers().contains(getWorker(2))
+                  || getWorker(2).getProcess().isGeneratingCpuLoad();
+          if (hasLoad && !isRepaired.get()) {
+            injector.degradeMachine(1, Duration.ofSeconds(1));
+          }
+        });
+    driver.waitUntil(() -> "the drain", () -> cluster.getMembers().size() == 4);
+    long assignmentCount = getAssignmentCount();
+
+    runForSeconds(100);
+    assertThat(getAssignmentCount()).isEqualTo(assignmentCount);
+
+    isRepaired.set(true);
+    runForSeconds(70);
+    assertThat(listMemberMachines()).containsExactly(0, 0, 1, 1, 2, 2);
+    assertNoRollback();
+  }
+
+  @Test
+  void readmitsADegradedMachineWithoutSplitsIfTheOthersLackCpuTime() {
+    startCluster(6, 2, Map.of());
+    new FaultInjector(cluster).degradeMachine(1, PERMANENT);
+    driver.waitUntil(() -> "the drain", () -> cluster.getMembers().size() == 4);
+
+    cluster.getWorkers().forEach(worker -> worker.getSlowdown().activateFor(PERMANENT));
+    cluster.getProducer().raiseRate();
+
+    assertThat(driver.waitUntil(() -> "the return", () -> cluster.getMembers().size() == 6))
+        .isLessThan(Duration.ofSeconds(45));
+    assertThat(countSplits(1)).isZero();
+  }
+
+  @Test
+  void readmitsADegradedMachineIfOnlyOneOtherRemains() {
+    startCluster(6, 2, Map.of());
+    var injector = new FaultInjector(cluster);
+    injector.degradeMachine(1, PERMANENT);
+    driver.waitUntil(() -> "the drain", () -> cluster.getMembers().size() == 4);
+    runForSeconds(60);
+
+    injector.loseMachine(2, PERMANENT);
+    runForSeconds(15);
+
+    assertThat(listMemberMachines()).containsExactly(0, 0, 1, 1);
+  }
+
+  @Test
   void addsWorkersOfOneMachineTogetherAlthoughOneIsLateAfterTheQuarantine() {
     drainMachineThatRecovers();
-    runForSeconds(58);
+    driver.waitUntil(() -> "the probing load", getWorker(3).getProcess()::isGeneratingCpuLoad);
+    runForSeconds(29);
 
     getWorker(3).getProcess().pauseFor(Duration.ofSeconds(1));
-    driver.waitUntilServing(3);
+    driver.waitUntilServing(4);
 
     assertThat(listMemberMachines()).containsExactly(0, 0, 1, 1, 2, 2);
   }
@@ -63,8 +139,8 @@ class MachineFaultScenarioTest extends SimulationScenario {
         () -> "the join to fail", () -> cluster.getEventCount("handoff_cancelled") > 0);
     runForSeconds(115);
 
-    assertThat(cluster.getEventCount("handoff_started")).isEqualTo(2);
-    assertThat(driver.waitUntilServing(3)).isLessThan(Duration.ofSeconds(15));
+    assertThat(cluster.getEventCount("handoff_started")).isEqualTo(3);
+    assertThat(driver.waitUntilServing(4)).isLessThan(Duration.ofSeconds(15));
     assertThat(listMemberMachines()).containsExactly(0, 0, 1, 1, 2, 2);
     assertNoRollback();
   }
@@ -76,20 +152,26 @@ class MachineFaultScenarioTest extends SimulationScenario {
   }
 
   @Test
-  void keepsMachineThatIsDegradedForTenSeconds() {
+  void keepsKeyGroupsOfMachineThatIsDegradedForTenSeconds() {
     startCluster(6, 2, Map.of());
+    List<?> keyGroups = listKeyGroups();
 
     new FaultInjector(cluster).degradeMachine(1, Duration.ofSeconds(10));
     runForSeconds(30);
 
-    assertThat(getAssignmentCount()).isOne();
+    assertThat(listKeyGroups()).isEqualTo(keyGroups);
+    assertThat(getAssignmentCount()).isEqualTo(2);
+    runForSeconds(45);
+    assertThat(driver.getStatus().waitReasons()).isEmpty();
+    assertThat(listMemberMachines()).containsExactly(0, 0, 1, 1, 2, 2);
+    assertNoRollback();
   }
 
   @Test
   void keepsSecondDegradedMachineAndSaysWhy() {
     startCluster(8, 2, Map.of());
     new FaultInjector(cluster).degradeMachine(1, PERMANENT);
-    driver.waitUntilServing(2);
+    driver.waitUntilServing(3);
     runForSeconds(15);
 
     new FaultInjector(cluster).degradeMachine(2, PERMANENT);
@@ -114,7 +196,7 @@ class MachineFaultScenarioTest extends SimulationScenario {
                 .getProcess()
                 .pauseFor(Duration.ofMillis(2500)));
 
-    assertThat(driver.waitUntilServing(2)).isLessThan(Duration.ofSeconds(30));
+    assertThat(driver.waitUntilServing(3)).isLessThan(Duration.ofSeconds(30));
 
     assertThat(listMemberMachines()).containsExactly(0, 0, 0, 2, 2, 2);
     runForSeconds(20);
@@ -179,6 +261,19 @@ class MachineFaultScenarioTest extends SimulationScenario {
     assertThat(listMemberMachines()).isIn(List.of(0, 0, 0, 2, 2, 2), List.of(1, 1, 1, 2, 2, 2));
     assertThat(getAttempt()).isEqualTo(2);
     driver.verifyFinalState();
+  }
+
+  private int countSplits(int machineIndex) {
+    return cluster.getMetadata().getAttempt().getAssignment().getWorkersList().stream()
+        .filter(owner -> owner.getWorker().getMachine().equals("machine-" + machineIndex))
+        .mapToInt(WorkerAssignment::getSplitsCount)
+        .sum();
+  }
+
+  private List<?> listKeyGroups() {
+    return cluster.getMetadata().getAttempt().getAssignment().getWorkersList().stream()
+        .map(WorkerAssignment::getKeyGroups)
+        .toList();
   }
 
   private List<Integer> listMemberMachines() {

@@ -77,6 +77,7 @@ public final class WorkerController {
   private final CheckpointParticipant checkpoints;
   private final StandbyWarmUp warmUp;
   private final SourceProbes sourceProbes;
+  private final MachineProbation machineProbation;
   private final StoreProof storeProof;
   private final WorkerQueryBackend queryBackend;
   private final DrainRequest drain = new DrainRequest();
@@ -178,6 +179,8 @@ public final class WorkerController {
     reports.addReporter(ownership::addReport);
     reports.addReporter(checkpoints::addReport);
     reports.addReporter(sourceProbes::addReports);
+    machineProbation = new MachineProbation(environment, lifecycle);
+    reports.addReporter(machineProbation::addReport);
     storeProof = new StoreProof(context, store);
     reports.addReporter(storeProof::addReport);
   }
@@ -281,6 +284,7 @@ public final class WorkerController {
       case HANDOFF_PLAN -> ownership.startHandoff(message.getHandoffPlan());
       case OWNERSHIP_UPDATE -> ownership.applyOwnership(message.getOwnershipUpdate());
       case STORE_PROOF -> storeProof.applyCommand(message.getStoreProof());
+      case PROBING_LOAD -> machineProbation.applyLoad(message.getProbingLoad());
       case PROBE_SOURCES -> sourceProbes.requestProbes();
       case BACKUP_PLAN -> {
         backupPlan = message.getBackupPlan();
