@@ -106,7 +106,7 @@ public final class AvroFormats {
       try {
         DecoderFactory.get().binaryDecoder(array, offset, length, input);
         T datum = reader.read(null, new BoundedDecoder(input, length));
-        AvroReader.checkEnd(input);
+        AvroReader.checkEnd(input.isEnd());
         return datum;
       } catch (IOException | RuntimeException e) {
         throw AvroReader.createDecodeError(e);

@@ -10,17 +10,15 @@ import io.keyflow.api.codec.JsonWriter;
 import io.keyflow.api.codec.Schema.Kind;
 import io.keyflow.api.format.RecordDecoder;
 import io.keyflow.api.format.SourceFormat;
-import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.UUID;
 import org.apache.avro.LogicalTypes;
 import org.apache.avro.Schema;
-import org.apache.avro.io.BinaryDecoder;
-import org.apache.avro.io.DecoderFactory;
 
 /**
  * Turns the Avro values of one writer's schema into the JSON that the job's codec reads. So each
@@ -35,17 +33,18 @@ final class AvroReader<T> implements SourceFormat<T> {
   private static final int MAX_JSON_BYTES = 64 << 20;
 
   private static final int MAX_RETAINED_BYTES = 1 << 20;
+  private static final int VARIABLE_SIZE = -1;
   private static final Codec<Float> FLOAT = Codecs.of(Float.class);
   private static final Codec<byte[]> BYTES = Codecs.of(byte[].class);
 
   @FunctionalInterface
   private interface Step {
-    void copyValue(Cursor cursor) throws IOException;
+    void copyValue(Cursor cursor);
   }
 
-  /** The input and the output of one decoder. */
+  /** The input and the output of one decoder. Avro's numbers have the form of {@link ByteReader}. */
   private static final class Cursor {
-    final BinaryDecoder input = DecoderFactory.get().binaryDecoder(new byte[0], null);
+    final ByteReader input = new ByteReader();
     JsonWriter output = createOutput();
     int recordLength;
     int nestingDepth;
@@ -55,26 +54,81 @@ final class AvroReader<T> implements SourceFormat<T> {
       return new JsonWriter(new ByteWriter(256, MAX_JSON_BYTES));
     }
 
-    byte[] readBytes(long length) throws IOException {
+    long readLong() {
+      return input.readSignedVarLong();
+    }
+
+    /** Reads the index of an enum's symbol or of a union's branch, and returns that element. */
+    <E> E readChoice(List<E> choices) {
+      return choices.get((int) Objects.checkIndex(readLong(), choices.size()));
+    }
+
+    /** Returns the element count of the next block of an array or a map, or 0 after the last. */
+    long readBlockCount() {
+      long count = readLong();
+      if (count < 0) {
+        readLong(); // The block's size in bytes.
+      }
+      return Math.absExact(count);
+    }
+
+    /** Returns the length of the next string, bytes or fixed value. */
+    int readLength(int fixedSize) {
+      long length = fixedSize == VARIABLE_SIZE ? readLong() : fixedSize;
       if (length < 0 || length > recordLength) {
         throw new DecodeException(
             "An Avro value has the length %d in a record of %d bytes"
                 .formatted(length, recordLength));
       }
-      byte[] bytes = new byte[(int) length];
-      input.readFixed(bytes);
-      return bytes;
+      return (int) length;
     }
 
-    String readText(long length) throws IOException {
-      byte[] bytes = readBytes(length);
-      return new ByteReader(bytes).readUtf8(bytes.length);
+    byte[] readBytes(int fixedSize) {
+      return input.readBytes(readLength(fixedSize));
+    }
+
+    void copyText(int fixedSize) {
+      int length = readLength(fixedSize);
+      output.writeUtf8String(input.getArray(), input.skipBytes(length), length);
+    }
+
+    void discardOutputFrom(int position) {
+      discardedBytes += output.getOutput().getPosition() - position;
+      if (discardedBytes > MAX_JSON_BYTES) {
+        throw new DecodeException("The unknown fields exceed " + MAX_JSON_BYTES + " bytes as JSON");
+      }
+      output.getOutput().setPosition(position);
     }
   }
 
   private record RecordBinding(String avroName, JavaType type) {}
 
-  private final Map<RecordBinding, List<Step>> fieldsByRecord = new HashMap<>();
+  /** A member of an object. {@code prefix} has the comma, if any, the quoted name and the colon. */
+  @SuppressWarnings("ArrayRecordComponent")
+  private record Field(byte[] prefix, Step value, boolean isUnknown) {
+    static Field createField(String name, Step value, boolean isUnknown, List<Field> previous) {
+      var prefix = new ByteWriter();
+      if (!previous.stream().allMatch(Field::isUnknown)) {
+        prefix.writeByte(',');
+      }
+      new JsonWriter(prefix).writeString(name);
+      prefix.writeByte(':');
+      return new Field(prefix.toByteArray(), value, isUnknown);
+    }
+
+    /** An unknown field is skipped within the limits that apply to any other. */
+    void copyMember(Cursor cursor) {
+      ByteWriter json = cursor.output.getOutput();
+      int position = json.getPosition();
+      json.writeBytes(prefix);
+      value.copyValue(cursor);
+      if (isUnknown) {
+        cursor.discardOutputFrom(position);
+      }
+    }
+  }
+
+  private final Map<RecordBinding, List<Field>> fieldsByRecord = new HashMap<>();
   private final Codec<T> codec;
   private final Step root;
 
@@ -97,18 +151,18 @@ final class AvroReader<T> implements SourceFormat<T> {
       cursor.nestingDepth = 0;
       cursor.discardedBytes = 0;
       try {
-        DecoderFactory.get().binaryDecoder(array, offset, length, cursor.input);
+        cursor.input.wrap(array, offset, length);
         root.copyValue(cursor);
-        checkEnd(cursor.input);
-      } catch (IOException | RuntimeException e) {
+        checkEnd(!cursor.input.hasRemaining());
+      } catch (RuntimeException e) {
         throw createDecodeError(e);
       }
       return jsonReader.readDocument(codec, json.getArray(), 0, json.getPosition());
     };
   }
 
-  static void checkEnd(BinaryDecoder input) throws IOException {
-    if (!input.isEnd()) {
+  static void checkEnd(boolean isAtEnd) {
+    if (!isAtEnd) {
       throw new DecodeException("The record has more bytes than its Avro schema describes");
     }
   }
@@ -122,9 +176,9 @@ final class AvroReader<T> implements SourceFormat<T> {
   private Step compileValue(Schema schema, JavaType type) {
     return switch (schema.getType()) {
       case NULL -> cursor -> cursor.output.writeNull();
-      case BOOLEAN -> cursor -> cursor.output.writeBoolean(cursor.input.readBoolean());
+      case BOOLEAN -> cursor -> cursor.output.writeBoolean(cursor.input.readByte() == 1);
       case INT, LONG -> compileInteger(schema, type);
-      case FLOAT -> cursor -> FLOAT.writeJson(cursor.input.readFloat(), cursor.output);
+      case FLOAT -> cursor -> FLOAT.writeJson(FLOAT.decode(cursor.input), cursor.output);
       case DOUBLE -> cursor -> cursor.output.writeDouble(cursor.input.readDouble());
       case STRING, BYTES, FIXED -> compileBytes(schema, type);
       case ENUM -> {
@@ -132,12 +186,12 @@ final class AvroReader<T> implements SourceFormat<T> {
             schema.getEnumSymbols().stream()
                 .map(symbol -> type.findSymbolName(schema, symbol))
                 .toList();
-        yield cursor -> cursor.output.writeString(names.get(cursor.input.readEnum()));
+        yield cursor -> cursor.output.writeString(cursor.readChoice(names));
       }
       case UNION -> {
         List<Step> branches =
             schema.getTypes().stream().map(branch -> compileValue(branch, type)).toList();
-        yield cursor -> branches.get(cursor.input.readIndex()).copyValue(cursor);
+        yield cursor -> cursor.readChoice(branches).copyValue(cursor);
       }
       case ARRAY -> compileArray(compileValue(schema.getElementType(), type.getElementType()));
       case MAP ->
@@ -149,16 +203,17 @@ final class AvroReader<T> implements SourceFormat<T> {
   private static Step compileInteger(Schema schema, JavaType type) {
     TimeType time = TimeType.findType(schema);
     return time != null && type.getKind() == Kind.STRING
-        ? cursor -> cursor.output.writeString(time.formatTime(cursor.input.readLong()))
-        : cursor -> cursor.output.writeLong(cursor.input.readLong());
+        ? cursor -> cursor.output.writeString(time.formatTime(cursor.readLong()))
+        : cursor -> cursor.output.writeLong(cursor.readLong());
   }
 
   /** As in Avro's own resolution, strings and bytes can stand for each other. */
   private static Step compileBytes(Schema schema, JavaType type) {
     boolean isFixed = schema.getType() == Schema.Type.FIXED;
+    int fixedSize = isFixed ? schema.getFixedSize() : VARIABLE_SIZE;
     if (type.isUnread()) {
       return cursor -> {
-        cursor.readBytes(isFixed ? schema.getFixedSize() : cursor.input.readLong());
+        cursor.input.skipBytes(cursor.readLength(fixedSize));
         cursor.output.writeNull(); // Counts an empty value toward MAX_JSON_BYTES.
       };
     }
@@ -166,34 +221,32 @@ final class AvroReader<T> implements SourceFormat<T> {
     if (decimal != null) {
       return cursor -> {
         byte[] unscaled =
-            cursor.readBytes(isFixed ? schema.getFixedSize() : cursor.input.readLong());
+            cursor.readBytes(fixedSize);
         cursor.output.getOutput().writeUtf8(decimal.readNumber(unscaled).toString());
       };
     }
     if (isFixed && schema.getLogicalType() instanceof LogicalTypes.Uuid) {
       return cursor -> {
-        ByteBuffer bytes = ByteBuffer.wrap(cursor.readBytes(schema.getFixedSize()));
+        ByteBuffer bytes = ByteBuffer.wrap(cursor.readBytes(fixedSize));
         cursor.output.writeString(new UUID(bytes.getLong(), bytes.getLong()).toString());
       };
     }
     boolean isText =
         schema.getType() == Schema.Type.STRING ? type.getKind() != Kind.BYTES : type.isText();
     return isText
-        ? cursor ->
-            cursor.output.writeString(
-                cursor.readText(isFixed ? schema.getFixedSize() : cursor.input.readLong()))
+        ? cursor -> cursor.copyText(fixedSize)
         : cursor ->
             BYTES.writeJson(
-                cursor.readBytes(isFixed ? schema.getFixedSize() : cursor.input.readLong()),
+                cursor.readBytes(fixedSize),
                 cursor.output);
   }
 
   private static Step compileArray(Step element) {
     return cursor -> {
       cursor.output.beginArray();
-      for (long count = cursor.input.readArrayStart();
+      for (long count = cursor.readBlockCount();
           count > 0;
-          count = count > 1 ? count - 1 : cursor.input.arrayNext()) {
+          count = count > 1 ? count - 1 : cursor.readBlockCount()) {
         cursor.output.beginElement();
         element.copyValue(cursor);
       }
@@ -204,13 +257,13 @@ final class AvroReader<T> implements SourceFormat<T> {
   private static Step compileMap(Step value, boolean isUnread) {
     return cursor -> {
       cursor.output.beginObject();
-      for (long count = cursor.input.readMapStart();
+      for (long count = cursor.readBlockCount();
           count > 0;
-          count = count > 1 ? count - 1 : cursor.input.mapNext()) {
+          count = count > 1 ? count - 1 : cursor.readBlockCount()) {
         if (isUnread) {
-          cursor.readBytes(cursor.input.readLong());
+          cursor.input.skipBytes(cursor.readLength(VARIABLE_SIZE));
         } else {
-          cursor.output.writeName(cursor.readText(cursor.input.readLong()));
+          cursor.output.writeName(cursor.input.readUtf8(cursor.readLength(VARIABLE_SIZE)));
         }
         value.copyValue(cursor);
       }
@@ -219,7 +272,7 @@ final class AvroReader<T> implements SourceFormat<T> {
   }
 
   private Step compileRecord(Schema schema, JavaType type) {
-    List<Step> fields = compileFields(schema, type);
+    List<Field> fields = compileFields(schema, type);
     return cursor -> {
       if (++cursor.nestingDepth > MAX_NESTING_DEPTH) {
         throw new DecodeException(
@@ -227,17 +280,17 @@ final class AvroReader<T> implements SourceFormat<T> {
       }
       cursor.output.beginObject();
       for (int index = 0; index < fields.size(); index++) {
-        fields.get(index).copyValue(cursor);
+        fields.get(index).copyMember(cursor);
       }
       cursor.output.endObject();
       cursor.nestingDepth--;
     };
   }
 
-  private List<Step> compileFields(Schema schema, JavaType type) {
-    List<Step> fields = new ArrayList<>();
+  private List<Field> compileFields(Schema schema, JavaType type) {
+    List<Field> fields = new ArrayList<>();
     // A recursive schema finds the list while it is being filled.
-    List<Step> existing =
+    List<Field> existing =
         fieldsByRecord.putIfAbsent(new RecordBinding(schema.getFullName(), type), fields);
     if (existing != null) {
       return existing;
@@ -246,37 +299,17 @@ final class AvroReader<T> implements SourceFormat<T> {
     if (type.getKind() == Kind.UNION) {
       String name = type.findRecordNameOrFallback(schema);
       recordType = type.getMemberType(name);
-      fields.add(createField(type.getDiscriminator(), cursor -> cursor.output.writeString(name)));
+      Step value = cursor -> cursor.output.writeString(name);
+      fields.add(Field.createField(type.getDiscriminator(), value, false, fields));
     }
     for (Schema.Field field : schema.getFields()) {
       String name = recordType.findFieldName(schema, field);
       boolean isUnknown =
           recordType.getKind() == Kind.RECORD && !recordType.schema().names().contains(name);
       JavaType fieldType = isUnknown ? JavaType.UNREAD : recordType.getMemberType(name);
-      Step step = createField(name, compileValue(field.schema(), fieldType));
-      fields.add(isUnknown ? discardOutput(step) : step);
+      Step value = compileValue(field.schema(), fieldType);
+      fields.add(Field.createField(name, value, isUnknown, fields));
     }
     return fields;
-  }
-
-  private static Step createField(String name, Step value) {
-    return cursor -> {
-      cursor.output.writeName(name);
-      value.copyValue(cursor);
-    };
-  }
-
-  /** Skips a field within the limits that apply to any other. */
-  private static Step discardOutput(Step step) {
-    return cursor -> {
-      ByteWriter json = cursor.output.getOutput();
-      int position = json.getPosition();
-      step.copyValue(cursor);
-      cursor.discardedBytes += json.getPosition() - position;
-      if (cursor.discardedBytes > MAX_JSON_BYTES) {
-        throw new DecodeException("The unknown fields exceed " + MAX_JSON_BYTES + " bytes as JSON");
-      }
-      json.setPosition(position);
-    };
   }
 }

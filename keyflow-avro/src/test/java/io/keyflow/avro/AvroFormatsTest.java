@@ -255,6 +255,30 @@ class AvroFormatsTest {
     assertThat(threads.getCurrentThreadAllocatedBytes() - startBytes).isLessThan(256 << 20);
   }
 
+  record Counts(List<Long> value) {}
+
+  @Test
+  void readsArrayBlocksWithAndWithoutTheirSize() {
+    SourceFormat<Counts> format =
+        AvroFormats.createFormat(parseField("{'type':'array','items':'long'}"), Counts.class);
+
+    assertThat(decodeRecord(format, HexFormat.of().parseHex("03040204" + "0206" + "00")))
+        .isEqualTo(new Counts(List.of(1L, 2L, 3L)));
+    assertThatThrownBy(
+            () -> decodeRecord(format, HexFormat.of().parseHex("ffffffffffffffffff01" + "00")))
+        .isInstanceOf(DecodeException.class);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"0102", "0402", "808080802002"})
+  void rejectsAUnionIndexOutsideItsBranches(String hex) {
+    SourceFormat<LongField> format =
+        AvroFormats.createFormat(parseField("['long','null']"), LongField.class);
+
+    assertThatThrownBy(() -> decodeRecord(format, HexFormat.of().parseHex(hex)))
+        .isInstanceOf(DecodeException.class);
+  }
+
   @Test
   void rejectsShortRecordsThatStandForUnboundedValues() {
     Schema nulls = parseRecord("Scan", "{'name':'unknown','type':{'type':'array','items':'null'}}");

@@ -51,6 +51,10 @@ final class FramedDecoder<T> implements RecordDecoder<T>, RecordAttributes.Visit
   private final Map<Header, byte @Nullable []> headerValues = new EnumMap<>(Header.class);
   private boolean isKey;
 
+  // The latest ID in a prefix, which most records repeat, and its decoder.
+  private int prefixId;
+  private @Nullable RecordDecoder<T> prefixDecoder;
+
   FramedDecoder(Function<SchemaId, RecordDecoder<T>> payloadDecoders) {
     this.payloadDecoders = payloadDecoders;
   }
@@ -62,9 +66,12 @@ final class FramedDecoder<T> implements RecordDecoder<T>, RecordAttributes.Visit
           "Expected a zero byte and a schema ID, found the bytes [%s]"
               .formatted(formatStart(array, offset, length)));
     }
-    return payloadDecoders
-        .apply(new SchemaId.Numeric(ByteBuffer.wrap(array).getInt(offset + 1)))
-        .decode(array, offset + PREFIX_BYTES, length - PREFIX_BYTES);
+    int id = ByteBuffer.wrap(array).getInt(offset + 1);
+    if (prefixDecoder == null || id != prefixId) {
+      prefixDecoder = payloadDecoders.apply(new SchemaId.Numeric(id));
+      prefixId = id;
+    }
+    return prefixDecoder.decode(array, offset + PREFIX_BYTES, length - PREFIX_BYTES);
   }
 
   @Override

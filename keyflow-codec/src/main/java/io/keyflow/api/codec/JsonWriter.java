@@ -5,6 +5,7 @@ import static io.keyflow.api.codec.DecimalDigits.formatWord;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.util.HexFormat;
+import java.util.Objects;
 import tools.jackson.core.io.NumberOutput;
 
 /**
@@ -16,6 +17,13 @@ import tools.jackson.core.io.NumberOutput;
  */
 public final class JsonWriter {
   private static final int MAX_LONG_LENGTH = 20;
+
+  // Double.toString uses no exponent in this range.
+  private static final double MIN_PLAIN_DOUBLE = 1e-3;
+  private static final double PLAIN_DOUBLE_LIMIT = 1e7;
+
+  /** With 7 integer digits this gives at most 15 digits, and those identify only one double. */
+  private static final int SHORT_DOUBLE_SCALE = 8;
 
   private final ByteWriter output;
   private final boolean isForView;
@@ -186,10 +194,28 @@ public final class JsonWriter {
     } else if (Math.abs(value) < Double.MIN_NORMAL) {
       // Jackson writes 5.0E-324 for the JDK's 4.9E-324.
       output.writeUtf8(Double.toString(value));
-    } else {
+    } else if (!tryWriteShortDouble(value)) {
       byte[] target = output.ensureWritable(NumberOutput.MAX_DOUBLE_BYTES);
       output.setPosition(NumberOutput.outputDouble(value, target, output.getPosition()));
     }
+  }
+
+  /** Writes a value that has few fractional digits, such as a price or a coordinate. */
+  private boolean tryWriteShortDouble(double value) {
+    double magnitude = Math.abs(value);
+    long unscaledValue = (long) (magnitude * WORD_RADIX + 0.5);
+    if (magnitude < MIN_PLAIN_DOUBLE
+        || magnitude >= PLAIN_DOUBLE_LIMIT
+        || unscaledValue / (double) WORD_RADIX != magnitude) {
+      return false;
+    }
+    output.ensureWritable(1)[output.getPosition()] = '-';
+    output.advancePosition(value < 0 ? 1 : 0);
+    writeLong(unscaledValue / WORD_RADIX);
+    long fraction = formatWord(unscaledValue % WORD_RADIX);
+    int trailingZeroCount = DecimalDigits.countLeadingZeros(Long.reverseBytes(fraction));
+    output.writeWords('.', 1, fraction, Math.max(1, SHORT_DOUBLE_SCALE - trailingZeroCount));
+    return true;
   }
 
   /** Writes a quoted string. Control characters and unpaired surrogates are escaped. */
@@ -204,6 +230,29 @@ public final class JsonWriter {
     } else {
       writeGeneralString(value);
     }
+  }
+
+  /**
+   * Like {@link #writeString(String)}, for text in UTF-8.
+   *
+   * @throws DecodeException if the bytes are not valid UTF-8
+   */
+  public void writeUtf8String(byte[] utf8, int offset, int length) {
+    Objects.checkFromIndexSize(offset, length, utf8.length);
+    byte[] target = output.ensureWritable(2 + length + Long.BYTES);
+    int textOffset = output.getPosition() + 1;
+    for (int index = 0; index < length; index += Long.BYTES) {
+      long word = ByteScanner.getPaddedWord(utf8, offset + index);
+      int plainByteCount = ByteScanner.findNonZeroByte(ByteScanner.matchSpecialBytes(word));
+      if (plainByteCount < Math.min(Long.BYTES, length - index)) {
+        writeGeneralString(JsonSyntax.decodeUtf8(utf8, offset, length));
+        return;
+      }
+      ByteWriter.INT64.set(target, textOffset + index, word);
+    }
+    target[textOffset - 1] = '"';
+    target[textOffset + length] = '"';
+    output.advancePosition(length + 2);
   }
 
   private void writeGeneralString(String value) {

@@ -122,5 +122,18 @@ class WordOperationsTest {
     assertThat(decode(Codecs.STRING, expected.toByteArray())).isEqualTo(text);
     assertThat(JACKSON.readValue(renderJson(Codecs.STRING, text), String.class)).isEqualTo(text);
     assertThat(parseJson(Codecs.STRING, JACKSON.writeValueAsString(text))).isEqualTo(text);
+    for (String suffix : new String[] {"", "\"plain text"}) {
+      var json = new ByteWriter(0);
+      new JsonWriter(json).writeUtf8String(("\"" + text + suffix).getBytes(UTF_8), 1, utf8.length);
+      assertThat(json.toByteArray()).asString(UTF_8).isEqualTo(renderJson(Codecs.STRING, text));
+    }
+  }
+
+  @Test
+  void rejectsMalformedUtf8Strings() {
+    byte[] malformed = {'a', (byte) 0xC3, '('};
+
+    assertThatThrownBy(() -> new JsonWriter(new ByteWriter()).writeUtf8String(malformed, 0, 3))
+        .isInstanceOf(DecodeException.class);
   }
 }
