@@ -56,6 +56,7 @@ final class TopicFetcher implements AutoCloseable {
   private static final long CHECK_INTERVAL_MILLIS = 20;
 
   private static final int MIN_TIMED_FETCH_COUNT = 32;
+  private static final int MIN_STEADY_FETCH_COUNT = 32;
   private static final long END_OFFSET_INTERVAL_NANOS = SECONDS.toNanos(1);
   private static final long MAX_POLL_MILLIS = 100;
   private static final long LAG_TIMEOUT_MILLIS = 3000;
@@ -117,6 +118,9 @@ final class TopicFetcher implements AutoCloseable {
 
   /** The fetches since the last that was idle, validated a position or reached its minimum size. */
   private long timedFetchCount;
+
+  /** Like {@link #timedFetchCount}, but a fetch of any size counts. */
+  private long steadyFetchCount;
 
   private long lastPollNanos = System.nanoTime();
   private long lastCheckNanos = lastPollNanos;
@@ -426,7 +430,7 @@ final class TopicFetcher implements AutoCloseable {
     int waitMillis = startRequest(broker, requested, isValidating, isIdle);
     connections.sendRequest(
         broker, encodeFetch(broker, topicId, waitMillis, isIdle ? 1 : config.minBytes, fetches));
-    if (timedFetchCount >= MIN_TIMED_FETCH_COUNT
+    if (steadyFetchCount >= MIN_STEADY_FETCH_COUNT
         && partitions.size() == 1
         && !partitions.getFirst().getReplicas().isReadingFromFollower()) {
       TopicPartition partition = partitions.getFirst().getPartition();
@@ -477,6 +481,7 @@ final class TopicFetcher implements AutoCloseable {
     int waitMillis =
         isValidating ? 0 : isIdle ? idleWaitMillis : schedule.computeWaitMillis(nowNanos);
     timedFetchCount = isValidating || isIdle ? 0 : timedFetchCount + 1;
+    steadyFetchCount = isValidating || isIdle ? 0 : steadyFetchCount + 1;
     requestsByBroker.put(
         broker.idString(),
         new Request(

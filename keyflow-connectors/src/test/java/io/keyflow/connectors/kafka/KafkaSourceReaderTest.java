@@ -102,6 +102,19 @@ class KafkaSourceReaderTest implements RecordHandler {
   }
 
   @Test
+  void readsEachRecordOnceIfTheLeaderChangesWhileEveryFetchReachesItsMinimumSize()
+      throws IOException {
+    openReader(Map.of("fetch.min.bytes", "1"));
+    endOffset = 300;
+    pollUntil(() -> offsets.size() >= 100);
+
+    leaderEpoch = 1;
+    pollUntil(() -> offsets.size() >= 300);
+
+    assertThat(offsets).isEqualTo(LongStream.range(0, 300).boxed().toList());
+  }
+
+  @Test
   void returnsToTheLeaderIfTheFollowerFailsButRemainsInTheMetadata() throws IOException {
     isFollowerAvailable = true;
     openReader(50);
