@@ -42,7 +42,9 @@ final class AvroReader<T> implements SourceFormat<T> {
     void copyValue(Cursor cursor);
   }
 
-  /** The input and the output of one decoder. Avro's numbers have the form of {@link ByteReader}. */
+  /**
+   * The input and the output of one decoder. Avro's numbers have the form of {@link ByteReader}.
+   */
   private static final class Cursor {
     final ByteReader input = new ByteReader();
     JsonWriter output = createOutput();
@@ -220,8 +222,7 @@ final class AvroReader<T> implements SourceFormat<T> {
     DecimalType decimal = DecimalType.findType(schema, type);
     if (decimal != null) {
       return cursor -> {
-        byte[] unscaled =
-            cursor.readBytes(fixedSize);
+        byte[] unscaled = cursor.readBytes(fixedSize);
         cursor.output.getOutput().writeUtf8(decimal.readNumber(unscaled).toString());
       };
     }
@@ -235,10 +236,7 @@ final class AvroReader<T> implements SourceFormat<T> {
         schema.getType() == Schema.Type.STRING ? type.getKind() != Kind.BYTES : type.isText();
     return isText
         ? cursor -> cursor.copyText(fixedSize)
-        : cursor ->
-            BYTES.writeJson(
-                cursor.readBytes(fixedSize),
-                cursor.output);
+        : cursor -> BYTES.writeJson(cursor.readBytes(fixedSize), cursor.output);
   }
 
   private static Step compileArray(Step element) {

@@ -77,8 +77,7 @@ class ScalarTextTest {
             random
                 .longs(100_000)
                 .mapToDouble(bits -> (bits >> random.nextInt(8, 64)) / Math.pow(10, bits & 15))
-                .flatMap(
-                    value -> DoubleStream.of(Math.nextDown(value), value, Math.nextUp(value))),
+                .flatMap(value -> DoubleStream.of(Math.nextDown(value), value, Math.nextUp(value))),
             DoubleStream.of(0.00099999, 0.00100001, 9_999_999.99999999, -9_999_999),
             random.longs(20_000).mapToDouble(Double::longBitsToDouble))
         .flatMapToDouble(values -> values.filter(Double::isFinite))
