@@ -76,7 +76,9 @@ class ScalarTextTest {
             random.ints(20_000).mapToDouble(value -> value / 1e4),
             random
                 .longs(100_000)
-                .mapToDouble(bits -> (bits >> random.nextInt(8, 64)) / Math.pow(10, bits & 15))
+                .mapToDouble(
+                    bits ->
+                        (double) (bits >> random.nextInt(8, 64)) / Math.pow(10, (int) bits & 15))
                 .flatMap(value -> DoubleStream.of(Math.nextDown(value), value, Math.nextUp(value))),
             DoubleStream.of(0.00099999, 0.00100001, 9_999_999.99999999, -9_999_999),
             random.longs(20_000).mapToDouble(Double::longBitsToDouble))
