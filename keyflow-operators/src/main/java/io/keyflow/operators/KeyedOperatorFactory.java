@@ -79,6 +79,10 @@ public final class KeyedOperatorFactory<O> {
     return stores.takeOver(previous);
   }
 
+  public StageNode<O> getStage() {
+    return stage;
+  }
+
   /** Creates an operator without key groups, whose calls nobody supervises. */
   public KeyedOperator createOperator(OperatorOutput<O> output) {
     return createOperator(output, new CallGuard(), "");

@@ -215,7 +215,6 @@ public final class QueryServer implements AutoCloseable {
                 maxReadBytes);
     var readPool =
         new ReadPool(
-            backend.getViewNames(),
             config.createReadLimits(Runtime.getRuntime().maxMemory()),
             slowViewDetector,
             metrics,
@@ -245,9 +244,7 @@ public final class QueryServer implements AutoCloseable {
               watchdog,
               new SubscriptionBudget(Runtime.getRuntime().maxMemory(), registry)),
           confirmers);
-      if (!backend.getViewNames().isEmpty()) {
-        watchdog.startThread();
-      }
+      watchdog.startThread();
       listenerStarter.startListeners(
           server, new ConnectionAcceptor(config, security, server.channels, registry));
       return server;

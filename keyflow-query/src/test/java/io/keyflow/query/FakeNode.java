@@ -64,6 +64,7 @@ public final class FakeNode implements QueryBackend, AutoCloseable {
   private volatile int handoffCount;
   private volatile boolean ready = true;
   private volatile boolean tableCurrent = true;
+  private volatile List<String> viewNames = List.of("length", "large", "failing");
 
   public FakeNode() {
     this(Map.of("max-queue-delay", "1m"), NodeSecurity.DISABLED);
@@ -241,7 +242,7 @@ public final class FakeNode implements QueryBackend, AutoCloseable {
 
   @Override
   public List<String> getViewNames() {
-    return List.of("length", "large", "failing");
+    return viewNames;
   }
 
   @Override

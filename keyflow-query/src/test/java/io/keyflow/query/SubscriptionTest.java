@@ -62,7 +62,7 @@ class SubscriptionTest {
 
   @Test
   void sharesOneWatchAndRemovesItWhenClientsDisconnect() throws IOException {
-    subscribeToKey();
+    connection.executeCommand("KF.SUBSCRIBE", "k", "length", "cluster", "1");
     openEventStream("/v1/state/length/k");
     assertThat(node.getWatchCount()).isEqualTo(1);
 

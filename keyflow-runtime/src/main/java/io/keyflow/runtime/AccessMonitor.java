@@ -44,6 +44,7 @@ public final class AccessMonitor {
   private final Runnable closeAction;
   private boolean isActive = true;
   private boolean isCalling;
+  private boolean isClosed;
   private long callStartNanos;
   private long nextProbeNanos;
   private long lastAdvanceNanos;
@@ -110,6 +111,16 @@ public final class AccessMonitor {
     return hasTimedOut && getNowNanos() - firstProbeEndNanos < CONCLUSIVE_SILENCE.toNanos();
   }
 
+  /**
+   * Frees the probe's connections, after any call in progress. The monitor must not be used again.
+   */
+  public void close() {
+    isClosed = true;
+    if (isActive && !isCalling) {
+      stopProbing();
+    }
+  }
+
   private void startProbe() {
     isActive = true;
     isCalling = true;
@@ -136,6 +147,9 @@ public final class AccessMonitor {
     hasTimedOut = false;
     recordOutcome(result, message);
     nextProbeNanos = getNowNanos() + interval.toNanos();
+    if (isClosed) {
+      stopProbing();
+    }
   }
 
   private void recordOutcome(Outcome result, String message) {

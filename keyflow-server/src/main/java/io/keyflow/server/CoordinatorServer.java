@@ -26,6 +26,9 @@ public final class CoordinatorServer {
   /** Binds the node's four ports and returns, without waiting for the other coordinators. */
   public static void start(NodeContext context, boolean acceptsDisk) throws IOException {
     KeyflowConfig config = context.config();
+    // Each of the node's threads inherits it, and Kafka's client finds the job's plug-ins through
+    // it.
+    Thread.currentThread().setContextClassLoader(context.job().classLoader());
     context.startCredentialMonitor(/* isCoordinator= */ true);
     CheckpointStore store = context.createStore(config.checkpoint().uri());
     ClusterLocation location =

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.keyflow.api.connector.CheckpointStore;
 import io.keyflow.api.connector.Sink;
 import io.keyflow.api.connector.Source;
+import io.keyflow.api.graph.JobGraph;
 import io.keyflow.connectors.Connectors;
 import io.keyflow.coordinator.config.SinkBindings;
 import io.keyflow.runtime.events.FileEventLog;
@@ -46,9 +47,7 @@ public record NodeContext(
         new OperatorEventLog(
             new FileEventLog(config.node().dataDirectory(), config.node().name()), registry);
     LoadedJob job = LoadedJob.loadCopy(config.job(), defaultJar, config.node().dataDirectory());
-    // Each of the node's threads inherits it. They run the job's code, and Kafka's client finds the
-    // job's plug-ins through it.
-    Thread.currentThread().setContextClassLoader(job.classLoader());
+
     // Gives every node a log, so that a coordinator that never leads differs from a lost log.
     eventLog.recordEvent("node_started", Map.of("process_id", ProcessHandle.current().pid()));
     return new NodeContext(
@@ -83,16 +82,18 @@ public record NodeContext(
 
   /** Returns the connectors of the sources and of the reference tables. */
   Map<String, Source> createSources() {
+    return createSources(job.graph(), bindings.sourceUris());
+  }
+
+  /** Like {@link #createSources()}, for any job. */
+  Map<String, Source> createSources(JobGraph graph, Map<String, String> sourceUris) {
     var sources = new TreeMap<String, Source>();
-    bindings
-        .sourceUris()
-        .forEach(
-            (name, uri) ->
-                sources.put(
-                    name,
-                    Connectors.createSource(
-                        uri, config.kafka(), config.source().followRotation())));
-    job.graph()
+    sourceUris.forEach(
+        (name, uri) ->
+            sources.put(
+                name,
+                Connectors.createSource(uri, config.kafka(), config.source().followRotation())));
+    graph
         .sources()
         .forEach(
             source ->

@@ -1,13 +1,17 @@
 package io.keyflow.server;
 
+import io.keyflow.api.connector.CheckpointStore;
 import io.keyflow.operators.call.HeapExhaustion;
+import io.keyflow.protocol.manifest.JobDescriptor;
+import io.keyflow.runtime.config.ConfigException;
 import io.keyflow.server.config.KeyflowConfig;
-import io.keyflow.worker.WorkerJob;
 import io.keyflow.worker.WorkerNode;
 import io.keyflow.worker.WorkerSettings;
+import io.keyflow.worker.task.WorkerJob;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.slf4j.LoggerFactory;
@@ -39,6 +43,8 @@ public final class WorkerServer {
   public static WorkerNode start(NodeContext context) throws IOException {
     KeyflowConfig config = context.config();
     context.startCredentialMonitor(/* isCoordinator= */ false);
+    CheckpointStore store = context.createStore(config.checkpoint().uri());
+    var repository = new JobRepository(store, config.node().dataDirectory());
     WorkerNode node =
         WorkerNode.start(
             context.environment(),
@@ -52,11 +58,13 @@ public final class WorkerServer {
                 config.source()),
             config.query(),
             context.security(),
-            new WorkerJob(
-                context.job().graph(),
+            bindJob(
+                context,
+                context.job(),
                 context.computeFingerprint(),
-                context.createSources(),
-                context.createStore(config.checkpoint().uri())));
+                context.bindings().sourceUris()),
+            job -> loadJob(context, repository, job),
+            store);
     Thread.setDefaultUncaughtExceptionHandler(WorkerServer::handleUncaughtFailure);
 
     CompletableFuture.delayedExecutor(
@@ -65,6 +73,31 @@ public final class WorkerServer {
             context.environment().getBlockingExecutor())
         .execute(WorkerServer::preloadRecoveryClasses);
     return node;
+  }
+
+  private static WorkerJob loadJob(NodeContext context, JobRepository repository, JobDescriptor job)
+      throws IOException {
+    if (!job.hasCode()) {
+      throw new ConfigException(
+          "The cluster has returned to the job of job.jar, which this worker has unloaded. Restart the worker.");
+    }
+    LoadedJob loaded = repository.loadJob(job);
+    try {
+      return bindJob(context, loaded, job.getFingerprint(), job.getCode().getSourceUrisMap());
+    } catch (RuntimeException e) {
+      loaded.close();
+      throw e;
+    }
+  }
+
+  private static WorkerJob bindJob(
+      NodeContext context, LoadedJob job, String fingerprint, Map<String, String> sourceUris) {
+    return new WorkerJob(
+        job.graph(),
+        fingerprint,
+        job.callInContext(() -> context.createSources(job.graph(), sourceUris)),
+        job.classLoader(),
+        job::close);
   }
 
   private static void preloadRecoveryClasses() {

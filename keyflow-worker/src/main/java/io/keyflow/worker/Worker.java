@@ -1,11 +1,14 @@
 package io.keyflow.worker;
 
+import io.keyflow.api.connector.CheckpointStore;
 import io.keyflow.runtime.NodeEnvironment;
 import io.keyflow.worker.control.ControlSettings;
+import io.keyflow.worker.control.JobLoader;
 import io.keyflow.worker.control.WorkerController;
 import io.keyflow.worker.dataflow.TaskGraph;
 import io.keyflow.worker.lease.DeathDetector;
 import io.keyflow.worker.memory.WorkerMemory;
+import io.keyflow.worker.task.WorkerJob;
 
 /**
  * Assembles the control plane and the dataflow of a worker. Both are deterministic, given the
@@ -19,6 +22,8 @@ public final class Worker {
       NodeEnvironment environment,
       WorkerSettings settings,
       WorkerJob job,
+      JobLoader jobLoader,
+      CheckpointStore store,
       long incarnation,
       DeathDetector deathDetector) {
     WorkerController controller =
@@ -26,6 +31,8 @@ public final class Worker {
             environment,
             settings,
             job,
+            jobLoader,
+            store,
             incarnation,
             deathDetector,
             WorkerMemory.ofStateCapacity(settings.worker().stateCapacity().bytes()));
@@ -37,6 +44,8 @@ public final class Worker {
       NodeEnvironment environment,
       WorkerSettings settings,
       WorkerJob job,
+      JobLoader jobLoader,
+      CheckpointStore store,
       long incarnation,
       DeathDetector deathDetector,
       WorkerMemory memory) {
@@ -52,17 +61,15 @@ public final class Worker {
     return new WorkerController(
         environment,
         controlSettings,
-        job.graph(),
-        job.sources(),
-        job.store(),
+        jobLoader,
+        store,
         deathDetector,
         (controlExecutor, listener) ->
             new TaskGraph(
                 environment,
                 settings.createDataflowSettings(incarnation, job.fingerprint()),
                 memory,
-                job.graph(),
-                job.sources(),
+                job,
                 controlExecutor,
                 listener));
   }

@@ -1,5 +1,6 @@
 package io.keyflow.worker;
 
+import io.keyflow.api.connector.CheckpointStore;
 import io.keyflow.operators.KeyedOperatorFactory;
 import io.keyflow.query.QueryConfig;
 import io.keyflow.query.QueryServer;
@@ -7,10 +8,12 @@ import io.keyflow.query.QueryWarmUp;
 import io.keyflow.runtime.NodeEnvironment;
 import io.keyflow.runtime.security.NodeSecurity;
 import io.keyflow.state.StateMemory;
+import io.keyflow.worker.control.JobLoader;
 import io.keyflow.worker.control.WorkerController;
 import io.keyflow.worker.lease.DeathDetector;
 import io.keyflow.worker.lease.ProcessLocks;
 import io.keyflow.worker.memory.MemoryMonitor;
+import io.keyflow.worker.task.WorkerJob;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -52,7 +55,9 @@ public final class WorkerNode implements AutoCloseable {
       WorkerSettings settings,
       QueryConfig queryConfig,
       NodeSecurity security,
-      WorkerJob job)
+      WorkerJob job,
+      JobLoader jobLoader,
+      CheckpointStore store)
       throws IOException {
     long incarnation = environment.getRandom().nextLong(1, Long.MAX_VALUE);
     ProcessLocks locks = acquireProcessLock(settings.worker(), incarnation);
@@ -61,6 +66,8 @@ public final class WorkerNode implements AutoCloseable {
             environment,
             settings,
             job,
+            jobLoader,
+            store,
             incarnation,
             locks == null ? DeathDetector.DISABLED : locks,
             MemoryMonitor.start(

@@ -1,5 +1,7 @@
 package io.keyflow.query.backend;
 
+import java.util.List;
+
 /** Reads views of keyed state. Confined to the thread that created it. */
 public interface BackendReader extends AutoCloseable {
   /** What a key of an {@linkplain #isArriving arriving} key group waits for. */
@@ -23,6 +25,12 @@ public interface BackendReader extends AutoCloseable {
    *     according to the location table (invariant Q1)
    */
   boolean read(int viewIndex, int keyGroup, byte[] key, int keyLength, ReadResult result);
+
+  /**
+   * Declares that later view indexes refer to {@code viewNames}, a result of {@link
+   * QueryBackend#getViewNames}. Reads are refused once the job has changed (J1).
+   */
+  default void selectViews(List<String> viewNames) {}
 
   /** Like {@link #read}, from {@code cursor} if the view is paged. 0 selects the first page. */
   default boolean readPage(

@@ -84,7 +84,10 @@ public interface QueryBackend {
     return isReady();
   }
 
-  /** Returns the job's view names, the default view first. Never changes. */
+  /**
+   * Returns the job's view names, the default view first. Returns the same instance until the job
+   * changes, and then another one, even if it is equal.
+   */
   List<String> getViewNames();
 
   /** Returns the signatures, without spaces, of the job's records that have a Jackson creator. */

@@ -16,6 +16,7 @@ public final class Query {
 
   private static final int MAX_REUSED_KEY_BYTES = 1024;
 
+  private int requestedViewIndex;
   private int viewIndex;
   private byte[] key = new byte[0];
   private int keyLength;
@@ -29,6 +30,7 @@ public final class Query {
 
   /** Selects a view, and copies and validates the key at {@code offset}. */
   public void setTarget(int viewIndex, ByteBuf buffer, int offset, int length) {
+    requestedViewIndex = viewIndex;
     this.viewIndex = viewIndex;
     cursor = 0;
     hasReplyReservation = false;
@@ -98,6 +100,7 @@ public final class Query {
 
   public Query createCopy() {
     var copy = new Query();
+    copy.requestedViewIndex = requestedViewIndex;
     copy.viewIndex = viewIndex;
     copy.key = Arrays.copyOf(key, keyLength);
     copy.keyLength = keyLength;
@@ -109,7 +112,19 @@ public final class Query {
     return copy;
   }
 
-  /** Returns an index into the view names of the backend, or -1 for an unknown view. */
+  /** Returns the argument of {@link #setTarget}. */
+  public int getRequestedViewIndex() {
+    return requestedViewIndex;
+  }
+
+  /** Gives a query for the default view the index that this view has in the present job. */
+  void resolveDefaultView(int defaultViewIndex) {
+    if (requestedViewIndex == QueryExecutor.DEFAULT_VIEW_INDEX && defaultViewIndex >= 0) {
+      viewIndex = defaultViewIndex;
+    }
+  }
+
+  /** Returns the view's index in the {@link ViewCatalog}, or a negative number if it is unknown. */
   public int getViewIndex() {
     return viewIndex;
   }

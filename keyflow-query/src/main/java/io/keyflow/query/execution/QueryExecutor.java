@@ -1,7 +1,5 @@
 package io.keyflow.query.execution;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import io.keyflow.query.backend.BackendReader;
 import io.keyflow.query.backend.QueryBackend;
 import io.keyflow.query.backend.ReadResult;
@@ -10,10 +8,7 @@ import io.keyflow.routing.LocationTable;
 import io.keyflow.routing.NodeStatus;
 import io.keyflow.routing.WorkerLocation;
 import io.netty.buffer.ByteBuf;
-import io.netty.buffer.ByteBufUtil;
-import io.netty.buffer.Unpooled;
 import java.time.Duration;
-import java.util.List;
 import java.util.Objects;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
@@ -26,15 +21,15 @@ import org.jspecify.annotations.Nullable;
  * {@link ReadPool}. Any thread may call {@link #findView}.
  */
 public final class QueryExecutor implements QueryResult, AutoCloseable {
-  /** The index of the view that a query without a view name reads. */
-  public static final int DEFAULT_VIEW_INDEX = 0;
+  /** Stands for the first view of whichever job runs, which a query without a view name reads. */
+  public static final int DEFAULT_VIEW_INDEX = -2;
 
   private static final int DURATION_SAMPLE_INTERVAL = 64;
   private static final int MAX_FAILURE_CHARS = 4_096;
 
   private final BackendReader reader;
-  private final List<String> viewNames;
-  private final ByteBuf[] encodedViewNames;
+  private final QueryBackend backend;
+  private final ViewCatalog catalog;
   private final LocationService locations;
   private final SlowViewDetector slowViewDetector;
   private final long maxQueueDelayNanos;
@@ -62,11 +57,8 @@ public final class QueryExecutor implements QueryResult, AutoCloseable {
     reader.setSizeLimit(maxReadBytes);
     this.maxReadBytes = maxReadBytes;
     this.monitor = new ReadMonitor(slowViewDetector, reader::isWaitingForWriter);
-    this.viewNames = backend.getViewNames();
-    this.encodedViewNames =
-        viewNames.stream()
-            .map(name -> Unpooled.wrappedBuffer(name.getBytes(UTF_8)))
-            .toArray(ByteBuf[]::new);
+    this.backend = backend;
+    this.catalog = slowViewDetector.getCatalog();
     this.locations = locations;
     this.slowViewDetector = slowViewDetector;
     this.maxQueueDelayNanos = maxQueueDelay.toNanos();
@@ -82,13 +74,7 @@ public final class QueryExecutor implements QueryResult, AutoCloseable {
     if (length == 0) {
       return DEFAULT_VIEW_INDEX;
     }
-    for (int index = 0; index < encodedViewNames.length; index++) {
-      ByteBuf name = encodedViewNames[index];
-      if (name.readableBytes() == length && ByteBufUtil.equals(name, 0, buffer, offset, length)) {
-        return index;
-      }
-    }
-    return -1;
+    return catalog.getViews(backend.getViewNames()).findView(buffer, offset, length);
   }
 
   /** Reads the clock, which each read of state also does. Call it after any other work. */
@@ -105,6 +91,14 @@ public final class QueryExecutor implements QueryResult, AutoCloseable {
   /** Returns the total CPU time of this executor's small reads. */
   long getReadCostNanos() {
     return readCostNanos;
+  }
+
+  /** See {@link BackendReader#watchKey}. It has no effect while the job lacks the view. */
+  public Runnable watchKey(Query query, byte[] key, Runnable listener) {
+    int backendIndex = resolveView(query);
+    return backendIndex < 0
+        ? () -> {}
+        : reader.watchKey(backendIndex, query.getKeyGroup(), key, listener);
   }
 
   public BackendReader getReader() {
@@ -131,9 +125,10 @@ public final class QueryExecutor implements QueryResult, AutoCloseable {
     }
     for (int index = startIndex; index < batch.getSize(); index++) {
       Query query = batch.getQuery(index);
-      if (hasKnownView(query)) {
+      int backendIndex = resolveView(query);
+      if (backendIndex >= 0) {
         reader.addPrefetchKey(
-            query.getViewIndex(), query.getKeyGroup(), query.getKey(), query.getKeyLength());
+            backendIndex, query.getKeyGroup(), query.getKey(), query.getKeyLength());
       }
     }
     reader.prefetchKeys();
@@ -179,8 +174,12 @@ public final class QueryExecutor implements QueryResult, AutoCloseable {
     if (!reader.isArriving(query.getKeyGroup()) || findError(query) != null) {
       return false;
     }
+    int backendIndex = resolveView(query);
+    if (backendIndex < 0) {
+      return false;
+    }
     return switch (reader.getKeyWait(
-        query.getViewIndex(), query.getKeyGroup(), query.getKey(), query.getKeyLength())) {
+        backendIndex, query.getKeyGroup(), query.getKey(), query.getKeyLength())) {
       case NONE -> false;
       case KEY_GROUP -> true;
       case REPLAY -> !query.expectsStatus();
@@ -272,23 +271,35 @@ public final class QueryExecutor implements QueryResult, AutoCloseable {
   }
 
   private @Nullable String findError(Query query) {
-    return hasKnownView(query)
-        ? query.getKeyError()
-        : "Unknown view, or a malformed cursor after its name. The job's views are "
-            + viewNames
-            + ".";
+    return resolveView(query) >= 0 ? query.getKeyError() : describeUnknownView();
   }
 
-  private boolean hasKnownView(Query query) {
-    return query.getViewIndex() >= 0 && query.getViewIndex() < encodedViewNames.length;
+  private String describeUnknownView() {
+    return "Unknown view, or a malformed cursor after its name. The job's views are "
+        + backend.getViewNames()
+        + ".";
+  }
+
+  /**
+   * Returns the index by which the reader knows the view of {@code query} in the present job, or
+   * -1.
+   */
+  private int resolveView(Query query) {
+    ViewCatalog.JobViews views = catalog.getViews(backend.getViewNames());
+    reader.selectViews(views.names);
+    query.resolveDefaultView(views.getDefaultViewIndex());
+    return views.getBackendIndex(query.getViewIndex());
   }
 
   private Outcome readFromBackend(Query query) {
-    int viewIndex = query.getViewIndex();
+    int backendIndex = resolveView(query);
     hasExceededSize = false;
+    if (backendIndex < 0) {
+      return reject(Outcome.INVALID, describeUnknownView()); // A deployment has just removed it.
+    }
     try {
       if (!reader.readPage(
-          viewIndex,
+          backendIndex,
           query.getKeyGroup(),
           query.getKey(),
           query.getKeyLength(),
@@ -302,7 +313,8 @@ public final class QueryExecutor implements QueryResult, AutoCloseable {
     } catch (Throwable failure) {
       return reject(
           Outcome.FAILED,
-          "View %s failed: %s".formatted(viewNames.get(viewIndex), describeFailure(failure)));
+          "View %s failed: %s"
+              .formatted(catalog.getName(query.getViewIndex()), describeFailure(failure)));
     }
     if (hasExceededSize) {
       return Outcome.FAILED;

@@ -47,7 +47,7 @@ final class ReadMonitor {
   private final AtomicLong sequence = new AtomicLong();
 
   /** Like the levels of {@link SlowViewDetector}, but of elapsed time. A new view is suspected. */
-  private final long[] suspicionNanosByView;
+  private long[] suspicionNanosByView = {};
 
   private @Nullable ViewWatchdog watchdog;
   private Query query = new Query();
@@ -65,8 +65,6 @@ final class ReadMonitor {
   ReadMonitor(SlowViewDetector detector, BooleanSupplier isWaitingForWriter) {
     this.isWaitingForWriter = isWaitingForWriter;
     this.detector = detector;
-    suspicionNanosByView = new long[detector.getViewCount()];
-    Arrays.fill(suspicionNanosByView, MIN_SUSPICION_NANOS);
   }
 
   void setWatchdog(ViewWatchdog watchdog) {
@@ -111,13 +109,24 @@ final class ReadMonitor {
         watchdog.requestSamples();
       }
     }
+    long suspicionNanos = getSuspicionNanos(viewIndex);
     suspicionNanosByView[viewIndex] =
-        Math.clamp(suspicionNanosByView[viewIndex] + changeNanos, 0, MAX_SUSPICION_NANOS);
+        Math.clamp(suspicionNanos + changeNanos, 0, MAX_SUSPICION_NANOS);
     return cpuNanos;
   }
 
   private boolean isSuspected(Query query) {
-    return suspicionNanosByView[query.getViewIndex()] >= MIN_SUSPICION_NANOS;
+    return getSuspicionNanos(query.getViewIndex()) >= MIN_SUSPICION_NANOS;
+  }
+
+  private long getSuspicionNanos(int viewIndex) {
+    int previousCount = suspicionNanosByView.length;
+    if (viewIndex >= previousCount) {
+      suspicionNanosByView = Arrays.copyOf(suspicionNanosByView, detector.getViewCount());
+      Arrays.fill(
+          suspicionNanosByView, previousCount, suspicionNanosByView.length, MIN_SUSPICION_NANOS);
+    }
+    return suspicionNanosByView[viewIndex];
   }
 
   /** Returns a lower bound on the CPU time of the read that has just ended. */

@@ -13,6 +13,7 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -44,9 +45,10 @@ public final class ReadPool implements AutoCloseable {
   private final SlowViewDetector detector;
   private final QueryMetrics metrics;
   private final ViewProblems problems;
+  private final IntFunction<QueryExecutor> executorFactory;
 
   /** The lanes of the views in their order, then the medium and the large lane. */
-  private final List<ReadLane> lanes = new ArrayList<>();
+  private final List<ReadLane> lanes = new CopyOnWriteArrayList<>();
 
   private final ReadLane mediumLane;
   private final ReadLane largeLane;
@@ -62,7 +64,6 @@ public final class ReadPool implements AutoCloseable {
    * @param executorFactory called on a thread of a lane, with the lane's size limit
    */
   public ReadPool(
-      List<String> viewNames,
       ReadLimits limits,
       SlowViewDetector detector,
       QueryMetrics metrics,
@@ -70,10 +71,8 @@ public final class ReadPool implements AutoCloseable {
     this.limits = limits;
     this.detector = detector;
     this.metrics = metrics;
-    problems = new ViewProblems(viewNames);
-    for (int index = 0; index < viewNames.size(); index++) {
-      lanes.add(new ReadLane(createLimits(MAX_SMALL_READ_BYTES, Long.MAX_VALUE), executorFactory));
-    }
+    this.executorFactory = executorFactory;
+    problems = new ViewProblems(detector.getCatalog());
     long mediumReplyBytes = limits.maxReplyBytes() / 4;
     mediumLane =
         new ReadLane(createLimits(MAX_MEDIUM_READ_BYTES, mediumReplyBytes), executorFactory);
@@ -105,7 +104,17 @@ public final class ReadPool implements AutoCloseable {
 
   /** Queues a read of a slow view or key. */
   synchronized PooledRead submitSlowRead(Query query, long waitStartNanos) {
-    return enqueueRead(new PooledRead(query, lanes.get(query.getViewIndex()), waitStartNanos));
+    return enqueueRead(new PooledRead(query, getViewLane(query), waitStartNanos));
+  }
+
+  /** A view gets its lane with its first slow read, because a deployment can add views. */
+  private ReadLane getViewLane(Query query) {
+    while (lanes.indexOf(mediumLane) <= query.getViewIndex()) {
+      lanes.add(
+          lanes.indexOf(mediumLane),
+          new ReadLane(createLimits(MAX_SMALL_READ_BYTES, Long.MAX_VALUE), executorFactory));
+    }
+    return lanes.get(query.getViewIndex());
   }
 
   /** Queues a read that has exceeded the size limit of an event loop. */
@@ -123,7 +132,7 @@ public final class ReadPool implements AutoCloseable {
         return null;
       }
       Query query = monitor.getQuery();
-      var read = new PooledRead(query, lanes.get(query.getViewIndex()), System.nanoTime());
+      var read = new PooledRead(query, getViewLane(query), System.nanoTime());
       read.monitor = monitor;
       addRunningRead(read);
       markStalled(read);

@@ -6,7 +6,7 @@ import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.atomic.AtomicLongArray;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
 
 /**
@@ -46,19 +46,35 @@ public final class SlowViewDetector {
     }
   }
 
-  private final AtomicLongArray levelNanosByView;
-  private final AtomicLongArray expensiveReadNanosByView;
-  private final AtomicLongArray longReadNanosByView;
+  private record ViewCosts(
+      AtomicLong levelNanos, AtomicLong expensiveReadNanos, AtomicLong longReadNanos) {}
+
+  private final MeterRegistry registry;
+  private final ViewCatalog catalog;
+  private volatile ViewCosts[] costsByView = {};
   private final Map<ViewKey, Long> expiryNanosBySlowKey = new ConcurrentHashMap<>();
 
   /** Advanced only by the watchdog. */
   private volatile long timeNanos;
 
   public SlowViewDetector(List<String> viewNames, MeterRegistry registry) {
-    levelNanosByView = new AtomicLongArray(viewNames.size());
-    expensiveReadNanosByView = new AtomicLongArray(viewNames.size());
-    longReadNanosByView = new AtomicLongArray(viewNames.size());
-    for (String name : viewNames) {
+    this.registry = registry;
+    catalog = new ViewCatalog(viewNames, this::resetViews);
+  }
+
+  ViewCatalog getCatalog() {
+    return catalog;
+  }
+
+  /** The views of a new job have other code. */
+  private void resetViews(List<String> viewNames) {
+    int previousCount = costsByView.length;
+    costsByView =
+        viewNames.stream()
+            .map(_ -> new ViewCosts(new AtomicLong(), new AtomicLong(), new AtomicLong()))
+            .toArray(ViewCosts[]::new);
+    expiryNanosBySlowKey.clear();
+    for (String name : viewNames.subList(previousCount, viewNames.size())) {
       int viewIndex = viewNames.indexOf(name);
       Gauge.builder("keyflow.query.view.slow", () -> isSlowView(viewIndex) ? 1 : 0)
           .description("1 while a view is slow and runs on its own threads")
@@ -68,15 +84,15 @@ public final class SlowViewDetector {
   }
 
   boolean isSlowView(int viewIndex) {
-    return levelNanosByView.get(viewIndex) >= SLOW_LEVEL_NANOS;
+    return costsByView[viewIndex].levelNanos.get() >= SLOW_LEVEL_NANOS;
   }
 
   boolean hasSlowView() {
-    return IntStream.range(0, levelNanosByView.length()).anyMatch(this::isSlowView);
+    return IntStream.range(0, costsByView.length).anyMatch(this::isSlowView);
   }
 
   int getViewCount() {
-    return levelNanosByView.length();
+    return costsByView.length;
   }
 
   boolean isSlowKey(Query query) {
@@ -100,25 +116,26 @@ public final class SlowViewDetector {
     } else if (cpuNanos > MAX_FAST_READ_NANOS) {
       boolean exceedsAllowance =
           cpuNanos <= MAX_INTERPRETED_READ_NANOS
-              ? expensiveReadNanosByView.addAndGet(viewIndex, cpuNanos) > COLD_ALLOWANCE_NANOS
-              : longReadNanosByView.addAndGet(viewIndex, cpuNanos) > CLASS_LOADING_ALLOWANCE_NANOS;
+              ? costsByView[viewIndex].expensiveReadNanos.addAndGet(cpuNanos) > COLD_ALLOWANCE_NANOS
+              : costsByView[viewIndex].longReadNanos.addAndGet(cpuNanos)
+                  > CLASS_LOADING_ALLOWANCE_NANOS;
       if (exceedsAllowance) {
         addCost(viewIndex, Math.min(cpuNanos, MAX_COST_PER_READ_NANOS));
       }
-    } else if (levelNanosByView.get(viewIndex) > 0) {
+    } else if (costsByView[viewIndex].levelNanos.get() > 0) {
       addCost(viewIndex, -LEAK_PER_FAST_READ_NANOS);
     }
   }
 
   void addCost(int viewIndex, long costNanos) {
-    levelNanosByView.accumulateAndGet(
-        viewIndex, costNanos, (level, change) -> Math.clamp(level + change, 0, MAX_LEVEL_NANOS));
+    costsByView[viewIndex].levelNanos.accumulateAndGet(
+        costNanos, (level, change) -> Math.clamp(level + change, 0, MAX_LEVEL_NANOS));
   }
 
   void advanceTime(long elapsedNanos) {
     long nowNanos = timeNanos + elapsedNanos;
     timeNanos = nowNanos;
-    for (int viewIndex = 0; viewIndex < levelNanosByView.length(); viewIndex++) {
+    for (int viewIndex = 0; viewIndex < costsByView.length; viewIndex++) {
       addCost(viewIndex, -elapsedNanos / ELAPSED_NANOS_PER_LEAKED_NANO);
     }
     expiryNanosBySlowKey.values().removeIf(expiryNanos -> expiryNanos <= nowNanos);

@@ -22,11 +22,11 @@ final class ViewProblems {
   private static final long RETENTION_NANOS = TimeUnit.SECONDS.toNanos(30);
   private static final int MAX_KEY_CHARS = 64;
 
-  private final List<String> viewNames;
+  private final ViewCatalog catalog;
   private final Map<Integer, Problem> problemByViewIndex = new TreeMap<>();
 
-  ViewProblems(List<String> viewNames) {
-    this.viewNames = viewNames;
+  ViewProblems(ViewCatalog catalog) {
+    this.catalog = catalog;
   }
 
   /** Records that the read of {@code query} did what {@code cause} says, such as "took 3 s". */
@@ -53,6 +53,6 @@ final class ViewProblems {
             key.length() > MAX_KEY_CHARS ? key.substring(0, MAX_KEY_CHARS) + "..." : key,
             quotedKey);
     return "View %s: the read of key \"%s\" %s"
-        .formatted(viewNames.get(query.getViewIndex()), quotedKey, cause);
+        .formatted(catalog.getName(query.getViewIndex()), quotedKey, cause);
   }
 }

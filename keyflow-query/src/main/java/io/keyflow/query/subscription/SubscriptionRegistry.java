@@ -49,6 +49,11 @@ public final class SubscriptionRegistry {
   private final Set<Subscription> failedSubscriptions = new LinkedHashSet<>();
   private final Set<Subscription> polledSubscriptions = new LinkedHashSet<>();
   private final Set<Subscriber> unflushedSubscribers = new LinkedHashSet<>();
+  private final Query watchQuery = new Query();
+
+  /** Identifies the job in which the keys are watched. */
+  private List<String> viewNames;
+
   private boolean isRetryScheduled;
   private int retryCount;
 
@@ -64,6 +69,7 @@ public final class SubscriptionRegistry {
     this.budget = budget;
     this.eventLoop = eventLoop;
     changes = new ChangeQueue(eventLoop);
+    viewNames = backend.getViewNames();
   }
 
   /** Returns a subscriber whose subscriptions end when {@code channel} closes. */
@@ -85,8 +91,9 @@ public final class SubscriptionRegistry {
     return backend.isJobSuspended() ? null : locations.getCurrentTable();
   }
 
-  /** Applies a change of the node's table, attempt or served key groups. */
+  /** Applies a change of the node's table, attempt, job or served key groups. */
   public void checkOwnership() {
+    renewWatchesIfJobChanged();
     LocationTable table = getTableOfRunningJob();
     List<Subscription> ended = new ArrayList<>();
     for (WatchedKey key : watchedKeys.keySet()) {
@@ -136,11 +143,7 @@ public final class SubscriptionRegistry {
     return watchedKeys.computeIfAbsent(
         new WatchedKey(query),
         key -> {
-          key.watchRemoval =
-              scheduler
-                  .getExecutor()
-                  .getReader()
-                  .watchKey(key.viewIndex, key.keyGroup, key.key, () -> changes.addChange(key));
+          startWatch(key);
           return key;
         });
   }
@@ -193,6 +196,26 @@ public final class SubscriptionRegistry {
           () -> removeAll(unflushedSubscribers).forEach(Subscriber::requestConfirmation));
     }
     unflushedSubscribers.add(subscriber);
+  }
+
+  private void startWatch(WatchedKey key) {
+    key.fillQuery(watchQuery);
+    key.watchRemoval =
+        scheduler.getExecutor().watchKey(watchQuery, key.key, () -> changes.addChange(key));
+  }
+
+  /** A view of the new job can belong to another stage. */
+  @SuppressWarnings("ReferenceEquality")
+  private void renewWatchesIfJobChanged() {
+    List<String> names = backend.getViewNames();
+    if (names != viewNames) {
+      viewNames = names;
+      for (WatchedKey key : watchedKeys.keySet()) {
+        key.watchRemoval.run();
+        startWatch(key);
+        key.subscriptions.forEach(this::retryLater); // Finds a write that was concurrent with this.
+      }
+    }
   }
 
   private static void queueOtherAttempts(WatchedKey key, long attempt) {

@@ -21,7 +21,7 @@ final class WatchedKey implements Comparable<WatchedKey> {
   Runnable watchRemoval = () -> {};
 
   WatchedKey(Query query) {
-    viewIndex = query.getViewIndex();
+    viewIndex = query.getRequestedViewIndex();
     keyGroup = query.getKeyGroup();
     key = Arrays.copyOf(query.getKey(), query.getKeyLength());
   }

@@ -98,7 +98,7 @@ class ConnectionSchedulerTest {
     return new ConnectionScheduler(
         taskRunner.eventLoop(),
         () -> executorFactory.apply(ReadLimits.MAX_SMALL_READ_BYTES),
-        new ReadPool(node.getViewNames(), limits, detector, metrics, executorFactory),
+        new ReadPool(limits, detector, metrics, executorFactory),
         null);
   }
 

@@ -61,7 +61,6 @@ class ReadMonitorTest {
   private ViewWatchdog createWatchdog() {
     var pool =
         new ReadPool(
-            List.of("view"),
             new ReadLimits(1, 1 << 20, 1 << 20, Duration.ofSeconds(1), Duration.ofSeconds(1)),
             detector,
             new QueryMetrics(registry),

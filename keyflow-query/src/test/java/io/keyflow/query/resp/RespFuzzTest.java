@@ -68,7 +68,7 @@ class RespFuzzTest {
         new ConnectionScheduler(
             channel.eventLoop(),
             () -> executorFactory.apply(LIMITS.maxReadBytes()),
-            new ReadPool(backend.getViewNames(), LIMITS, detector, METRICS, executorFactory),
+            new ReadPool(LIMITS, detector, METRICS, executorFactory),
             null);
     var subscriptions =
         new SubscriptionRegistry(

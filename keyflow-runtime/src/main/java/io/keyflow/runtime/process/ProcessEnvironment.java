@@ -1,5 +1,7 @@
 package io.keyflow.runtime.process;
 
+import static java.util.Objects.requireNonNull;
+
 import io.keyflow.protocol.health.CredentialWarning;
 import io.keyflow.runtime.Clock;
 import io.keyflow.runtime.CpuContention;
@@ -21,6 +23,7 @@ import java.time.InstantSource;
 import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
+import java.util.concurrent.ThreadFactory;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
@@ -31,7 +34,7 @@ public final class ProcessEnvironment implements NodeEnvironment {
   private final Clock clock = new SystemClock();
   private final RandomGenerator random = new SecureRandom();
   private final Executor blockingThreads =
-      Executors.newCachedThreadPool(Thread.ofPlatform().name("blocking-", 0).daemon().factory());
+      Executors.newCachedThreadPool(createThreadFactory(Thread.ofPlatform().name("blocking-", 0)));
   private final CpuContentionSampler contentionSampler = new CpuContentionSampler(Path.of("/proc"));
   private final CpuLoadGenerator loadGenerator = new CpuLoadGenerator();
   private final int processorCount = Runtime.getRuntime().availableProcessors();
@@ -143,6 +146,17 @@ public final class ProcessEnvironment implements NodeEnvironment {
     if (loop != null) {
       loop.replaceStalledThread();
     }
+  }
+
+  /** A pooled thread must not keep the class loader of the job whose call has started it. */
+  private static ThreadFactory createThreadFactory(Thread.Builder.OfPlatform builder) {
+    ThreadFactory factory = builder.daemon().factory();
+    ClassLoader classLoader = Thread.currentThread().getContextClassLoader();
+    return task -> {
+      Thread thread = requireNonNull(factory.newThread(task));
+      thread.setContextClassLoader(classLoader);
+      return thread;
+    };
   }
 
   private NettyTransport createNettyTransport(String name) {

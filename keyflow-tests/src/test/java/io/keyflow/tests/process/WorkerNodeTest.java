@@ -15,9 +15,9 @@ import io.keyflow.runtime.security.NodeSecurity;
 import io.keyflow.runtime.transport.ConnectionHandler;
 import io.keyflow.tests.operations.CounterJob;
 import io.keyflow.testsupport.connector.SimulatedStore;
-import io.keyflow.worker.WorkerJob;
 import io.keyflow.worker.WorkerNode;
 import io.keyflow.worker.WorkerSettings;
+import io.keyflow.worker.task.WorkerJob;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import io.netty.buffer.ByteBuf;
 import java.io.IOException;
@@ -120,7 +120,10 @@ class WorkerNodeTest {
         new WorkerJob(
             JobBuilder.buildGraph(new CounterJob()),
             "fingerprint",
-            Map.of("events", Connectors.createSource(inputDirectory.toString(), Map.of(), false)),
-            new SimulatedStore()));
+            Map.of("events", Connectors.createSource(inputDirectory.toString(), Map.of(), false))),
+        _ -> {
+          throw new AssertionError("No job is deployed");
+        },
+        new SimulatedStore());
   }
 }

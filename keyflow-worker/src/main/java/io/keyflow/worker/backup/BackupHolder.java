@@ -10,7 +10,6 @@ import io.keyflow.protocol.id.AttemptId;
 import io.keyflow.protocol.id.CheckpointId;
 import io.keyflow.runtime.transport.Connection;
 import io.keyflow.runtime.transport.ConnectionHandler;
-import io.keyflow.state.CopyLoader;
 import io.keyflow.worker.memory.BackupMemory;
 import io.keyflow.worker.task.TaggedOutput;
 import java.io.IOException;
@@ -44,13 +43,19 @@ final class BackupHolder {
   private static final int DROPPED_SIZE_CHECK_COUNT = 300;
 
   private final BackupMemory memory;
-  private final List<CopyLoader> loaders;
+
   private final Map<Long, OwnerConnection> connectionsByOwner = new LinkedHashMap<>();
   private final List<BackupSession> sessions = new ArrayList<>();
   private final CopyInheritances inheritances = new CopyInheritances();
 
   /** As of {@link #restoreCheckpointId}, and in no session. */
-  private final KeyGroupCopies restoredCopies;
+  private KeyGroupCopies restoredCopies;
+
+  /** The stages of all sessions and of {@link #restoredCopies}. */
+  private BackupStages job;
+
+  /** An owner's session can name the next job before the leader's plan does. */
+  private @Nullable BackupStages preparedJob;
 
   private final Map<Long, List<OutputCopy>> restoredOutputsByOrigin = new HashMap<>();
 
@@ -62,11 +67,11 @@ final class BackupHolder {
   private CheckpointId restoreCheckpointId = CheckpointId.NONE;
   private CheckpointId replicatedCheckpointId = CheckpointId.NONE;
 
-  BackupHolder(List<CopyLoader> loaders, BackupMemory memory) {
+  BackupHolder(BackupStages job, BackupMemory memory) {
 
     this.memory = memory;
-    this.loaders = loaders;
-    restoredCopies = new KeyGroupCopies(loaders);
+    this.job = job;
+    restoredCopies = new KeyGroupCopies(job.listLoaders());
   }
 
   ConnectionHandler acceptOwner(Connection connection, BackupRequest request) {
@@ -108,6 +113,23 @@ final class BackupHolder {
     measureBackups();
   }
 
+  void setPreparedJob(@Nullable BackupStages stages) {
+    preparedJob = stages;
+  }
+
+  /** Passes the restored copies to the stages of {@code next}, unless a later attempt is known. */
+  void changeJob(AttemptId changingAttempt, BackupStages next) {
+    if (!attempt.isAfter(changingAttempt) && !job.equals(next)) {
+      sessions.forEach(BackupSession::close); // A new attempt has already ended them all.
+      sessions.clear();
+      restoredCopies = restoredCopies.moveToJob(job, next);
+      job = next;
+    }
+    if (job.equals(preparedJob)) {
+      preparedJob = null;
+    }
+  }
+
   /** A lost machine does not close its connections. */
   void retainOwners(Set<Long> owners) {
     for (OwnerConnection connection : List.copyOf(connectionsByOwner.values())) {
@@ -127,14 +149,23 @@ final class BackupHolder {
     if (start.getAttempt() != attempt.value()) {
       return null;
     }
+    if (!start.getJobFingerprint().equals(job.jobFingerprint())) {
+      if (preparedJob == null || !start.getJobFingerprint().equals(preparedJob.jobFingerprint())) {
+        throw new IOException("Job %s is not loaded".formatted(start.getJobFingerprint()));
+      }
+      changeJob(attempt, preparedJob);
+    }
     BitSet keyGroups = KeyGroupSets.decode(start.getKeyGroups());
+    for (int stageIndex : start.getAddedStageIndexesList()) {
+      restoredCopies.addEmptyCopies(stageIndex, keyGroups);
+    }
     List<BitSet> keyGroupsByStage = restoredCopies.repeatForStages(keyGroups);
     if (!restoredCopies.containsAll(keyGroupsByStage)) {
       throw new IOException(
           "There is no copy of key groups %s at checkpoint %d"
               .formatted(KeyGroupSets.formatRanges(keyGroups), start.getCheckpointId()));
     }
-    var copies = new KeyGroupCopies(loaders);
+    var copies = new KeyGroupCopies(job.listLoaders());
     restoredCopies.moveCopies(keyGroupsByStage, copies);
     var session = new BackupSession(owner, copies, restoreCheckpointId, keyGroupsByStage);
     sessions.add(session);
@@ -178,8 +209,8 @@ final class BackupHolder {
     return Optional.of(new PromotedCopies(restoredCopies.takeCopies(keyGroupsByStage), outputs));
   }
 
-  void returnCopies(CheckpointId checkpointId, PromotedCopies copies) {
-    if (checkpointId.equals(replicatedCheckpointId)) {
+  void returnCopies(CheckpointId checkpointId, BackupStages stages, PromotedCopies copies) {
+    if (checkpointId.equals(replicatedCheckpointId) && stages.equals(job)) {
       restoredCopies.addCopies(copies.keyGroupsByStage());
     } else {
       copies.close();

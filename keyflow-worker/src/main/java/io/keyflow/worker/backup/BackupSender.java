@@ -6,6 +6,7 @@ import static java.util.stream.Collectors.toSet;
 
 import io.keyflow.protocol.assignment.KeyGroupSets;
 import io.keyflow.protocol.assignment.Move;
+import io.keyflow.protocol.backup.SessionStart;
 import io.keyflow.protocol.control.BackupPlan;
 import io.keyflow.protocol.control.BackupTarget;
 import io.keyflow.protocol.control.ReplicationAcknowledgement;
@@ -47,9 +48,14 @@ final class BackupSender {
 
   private final Map<Long, Integer> skippedCheckCountByPeer = new HashMap<>();
   private final BackupLink.Context linkContext;
-  private final int stageCount;
+
   private final Map<Long, BackupStream> streamsByHolder = new LinkedHashMap<>();
   private List<BackupStream> futureOwnerStreams = List.of();
+  private int stageCount;
+
+  /** What the sessions of the attempt say about its job. */
+  private SessionStart jobSession = SessionStart.getDefaultInstance();
+
   private AttemptId attempt = AttemptId.NONE;
   private CheckpointId restoreCheckpointId = CheckpointId.NONE;
   private CheckpointId latestBarrierId = CheckpointId.NONE;
@@ -57,12 +63,11 @@ final class BackupSender {
   private volatile boolean hasBackups;
   private volatile boolean isInHandoff;
   private volatile List<Long> failedHolders = List.of();
-  private volatile List<BitSet> unseededByStage;
+  private volatile List<BitSet> unseededByStage = List.of();
 
-  BackupSender(Transport transport, EventLog eventLog, long incarnation, int stageCount) {
+  BackupSender(Transport transport, EventLog eventLog, long incarnation, BackupStages job) {
     this.linkContext = new BackupLink.Context(transport, incarnation, eventLog);
-    this.stageCount = stageCount;
-    unseededByStage = Stream.generate(BitSet::new).limit(stageCount).toList();
+    setJob(job, List.of());
     transport.getScheduler().scheduleRepeatedly(BackupLink.CHECK_INTERVAL, this::checkLinks);
   }
 
@@ -79,7 +84,20 @@ final class BackupSender {
   }
 
   BitSet getUnseededKeyGroups(int stageIndex) {
-    return unseededByStage.get(stageIndex);
+    // The tasks of a new job can ask before this thread has changed to it.
+    List<BitSet> unseeded = unseededByStage;
+    return stageIndex < unseeded.size() ? unseeded.get(stageIndex) : new BitSet();
+  }
+
+  /** Must precede {@link #startAttempt}, unless there are no streams. */
+  void setJob(BackupStages job, List<Integer> addedStageIndexes) {
+    stageCount = job.stages().size();
+    jobSession =
+        SessionStart.newBuilder()
+            .setJobFingerprint(job.jobFingerprint())
+            .addAllAddedStageIndexes(addedStageIndexes)
+            .build();
+    streamsByHolder.values().forEach(stream -> stream.setJob(jobSession, stageCount));
   }
 
   /** Keeps every connection until the attempt's first plan. */
@@ -240,6 +258,7 @@ final class BackupSender {
           var stream =
               new BackupStream(
                   linkContext, holder, OwnershipEpoch.NONE, stageCount, this::onStreamsChanged);
+          stream.setJob(jobSession, stageCount);
           stream.startSession(attempt, restoreCheckpointId, new BitSet());
           return stream;
         });

@@ -14,11 +14,13 @@ import io.keyflow.state.CopyLoader;
 import io.keyflow.worker.memory.BackupMemory;
 import io.keyflow.worker.task.BackupFeed;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Hands the calls of the control plane and of the tasks over to the transfer thread, on which the
@@ -38,7 +40,12 @@ public final class BackupService implements Backups {
   private final OwnerAcceptor acceptor;
   private final LogPartExchange logParts;
   private final long incarnation;
-  private final List<CopyLoader> loaders;
+
+  /** Confined to the control thread. */
+  private BackupStages job;
+
+  /** Confined to the control thread. */
+  private @Nullable BackupStages preparedJob;
 
   /** Confined to the control thread. */
   private Completion lastCompletion = Completion.NONE;
@@ -46,20 +53,20 @@ public final class BackupService implements Backups {
   /** Confined to the control thread. */
   private CheckpointId releasedCheckpointId = CheckpointId.MAX;
 
-  /** Listens for owners on {@code port}. {@code loaders} are indexed by stage. */
+  /** Listens for owners on {@code port}. */
   public BackupService(
       NodeEnvironment environment,
       long incarnation,
       int port,
-      List<CopyLoader> loaders,
+      BackupStages job,
       BackupMemory memory) {
     this.incarnation = incarnation;
-    this.loaders = loaders;
+    this.job = job;
     // A transport of its own, so that state never waits behind records or delays them (B3).
     Transport transport = environment.createTransport("transfer");
     scheduler = transport.getScheduler();
-    sender = new BackupSender(transport, environment.getEventLog(), incarnation, loaders.size());
-    holder = new BackupHolder(loaders, memory);
+    sender = new BackupSender(transport, environment.getEventLog(), incarnation, job);
+    holder = new BackupHolder(job, memory);
     logParts = new LogPartExchange(transport, incarnation);
     acceptor = new OwnerAcceptor(incarnation, holder, logParts);
     transport.listen(port, acceptor::acceptConnection);
@@ -70,6 +77,7 @@ public final class BackupService implements Backups {
   public HandoffStreams startHandoff(
       OwnershipEpoch epoch, List<Move> moves, HandoffStreams.Listener listener) {
     var streams = new HandoffStreams(scheduler, sender, epoch, listener);
+    List<CopyLoader> loaders = job.listLoaders();
     scheduler.execute(
         () -> {
           streams.startMoves(incarnation, moves, loaders);
@@ -83,22 +91,50 @@ public final class BackupService implements Backups {
     return sender.getFailedHolders();
   }
 
+  /** Lets owners start sessions of the job that the next attempt may run. */
+  public void setPreparedJob(@Nullable BackupStages stages) {
+    preparedJob = stages;
+    scheduler.execute(() -> holder.setPreparedJob(stages));
+    releaseDeltas();
+  }
+
+  /**
+   * Selects the job of the next {@link #startAttempt}. A worker that is no member of {@code
+   * standbyAttempt} changes its job at once, because it may join that attempt.
+   */
+  public void changeJob(BackupStages stages, @Nullable AttemptId standbyAttempt) {
+    job = stages;
+    preparedJob = null;
+    if (standbyAttempt != null) {
+      scheduler.execute(
+          () -> {
+            holder.changeJob(standbyAttempt, stages);
+            sender.setJob(stages, List.of());
+          });
+    }
+  }
+
   /**
    * Returns the held copies to the checkpoint that an attempt restores.
    *
    * @param continuedBackups those that hold this worker's key groups at that checkpoint
+   * @param addedStageIndexes the stages that the checkpoint lacks
    */
   public void startAttempt(
       AttemptId attempt,
       CheckpointId checkpointId,
       Set<Long> memberIncarnations,
-      List<BackupTarget> continuedBackups) {
+      List<BackupTarget> continuedBackups,
+      List<Integer> addedStageIndexes) {
     lastCompletion = Completion.NONE;
+    BackupStages stages = job;
     scheduler.execute(
         () -> {
           holder.enterAttempt(attempt, checkpointId);
+          holder.changeJob(attempt, stages);
           holder.retainOwners(memberIncarnations);
           logParts.retainSenders(memberIncarnations);
+          sender.setJob(stages, addedStageIndexes);
           sender.startAttempt(attempt, checkpointId, continuedBackups);
         });
   }
@@ -117,8 +153,8 @@ public final class BackupService implements Backups {
   }
 
   /** Takes back copies that were not adopted, because a further attempt may restore them (M5). */
-  public void returnCopies(CheckpointId checkpointId, PromotedCopies copies) {
-    scheduler.execute(() -> holder.returnCopies(checkpointId, copies));
+  public void returnCopies(CheckpointId checkpointId, BackupStages stages, PromotedCopies copies) {
+    scheduler.execute(() -> holder.returnCopies(checkpointId, stages, copies));
   }
 
   public BackupFeed createFeed(AttemptId attempt) {
@@ -189,9 +225,17 @@ public final class BackupService implements Backups {
   public void releaseDeltasUpTo(CheckpointId checkpointId) {
     if (!checkpointId.equals(releasedCheckpointId)) {
       releasedCheckpointId = checkpointId;
-      scheduler.execute(
-          () -> loaders.forEach(loader -> loader.releaseDeltasUpTo(checkpointId.value())));
+      releaseDeltas();
     }
+  }
+
+  private void releaseDeltas() {
+    List<CopyLoader> loaders = new ArrayList<>(job.listLoaders());
+    if (preparedJob != null) {
+      loaders.addAll(preparedJob.listLoaders());
+    }
+    long checkpointId = releasedCheckpointId.value();
+    scheduler.execute(() -> loaders.forEach(loader -> loader.releaseDeltasUpTo(checkpointId)));
   }
 
   public LogParts getLogParts() {

@@ -48,7 +48,7 @@ final class BackupStream implements BackupLink.Listener {
   private final WorkerDescriptor holder;
   private final OwnershipEpoch handoffEpoch;
   private final Runnable changeListener;
-  private final List<BitSet> seededByStage;
+  private List<BitSet> seededByStage;
 
   /** How the session starts on the present connection, or on the next one if there is none. */
   private SessionStart session = SessionStart.getDefaultInstance();
@@ -101,6 +101,14 @@ final class BackupStream implements BackupLink.Listener {
     seededByStage = Stream.generate(BitSet::new).limit(stageCount).toList();
   }
 
+  /**
+   * Sets the job of the next {@link #startSession}. {@code jobSession} has only the job's fields.
+   */
+  void setJob(SessionStart jobSession, int stageCount) {
+    session = jobSession;
+    seededByStage = Stream.generate(BitSet::new).limit(stageCount).toList();
+  }
+
   /** {@code continuedKeyGroups} are the target until {@link #setTarget}. */
   void startSession(AttemptId attempt, CheckpointId checkpointId, BitSet continuedKeyGroups) {
     keyGroups = continuedKeyGroups;
@@ -108,7 +116,7 @@ final class BackupStream implements BackupLink.Listener {
     forgetCopies();
     seededByStage.forEach(seeded -> seeded.or(continuedKeyGroups));
     session =
-        SessionStart.newBuilder()
+        session.toBuilder()
             .setAttempt(attempt.value())
             .setCheckpointId(checkpointId.value())
             .setKeyGroups(KeyGroupSets.encode(continuedKeyGroups))
@@ -406,6 +414,7 @@ final class BackupStream implements BackupLink.Listener {
                 .setOutputHeader(
                     OutputHeader.newBuilder()
                         .setCheckpointId(output.checkpointId().value())
+                        .setSink(output.sink())
                         .setSinkIndex(block.sinkIndex())
                         .setRecordCount(block.recordCount())
                         .setSizeBytes(block.records().length))

@@ -157,6 +157,31 @@ final class KeyGroupCopies {
     }
   }
 
+  /**
+   * Gives a stage that the restored checkpoint lacks an empty copy of each of {@code keyGroups}.
+   */
+  void addEmptyCopies(int stageIndex, BitSet keyGroups) {
+    Stage stage = stages.get(stageIndex);
+    keyGroups.stream().forEach(keyGroup -> stage.addCopy(stage.loader.createCopy(keyGroup)));
+  }
+
+  /**
+   * Returns the copies of the stages that {@code next} continues, by its stage indexes, and frees
+   * the rest. This instance must have the stages of {@code present}, and is left empty.
+   */
+  KeyGroupCopies moveToJob(BackupStages present, BackupStages next) {
+    var moved = new KeyGroupCopies(next.listLoaders());
+    for (int index = 0; index < stages.size(); index++) {
+      int nextIndex = next.findStageIndex(present.stages().get(index));
+      if (nextIndex >= 0) {
+        Stage stage = stages.get(index);
+        stage.takeCopies(stage.keyGroups).forEach(moved.stages.get(nextIndex)::addCopy);
+      }
+    }
+    close();
+    return moved;
+  }
+
   /** Frees the copies of all other key groups. */
   void retainCopies(List<BitSet> keyGroups) {
     for (int index = 0; index < stages.size(); index++) {

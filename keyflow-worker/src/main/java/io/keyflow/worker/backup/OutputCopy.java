@@ -50,6 +50,7 @@ final class OutputCopy {
     }
     return new TaggedOutput(
         getCheckpointId(),
+        header.getSink(),
         new OutputBlock(header.getSinkIndex(), header.getRecordCount(), records));
   }
 

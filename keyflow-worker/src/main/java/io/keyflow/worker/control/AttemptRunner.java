@@ -71,7 +71,7 @@ final class AttemptRunner {
     loader.setStatusListener(reports::requestReport);
   }
 
-  void startAttempt(AttemptPlan plan, Assignment assignment) {
+  void startAttempt(AttemptPlan plan, Assignment assignment, DataflowPlan.JobChange jobChange) {
     if (lifecycle.getProgress().phase == WorkerPhase.WORKER_PHASE_CAUGHT_UP) {
       // Handoffs may have changed them since the loader's latest attempt.
       loader.assumeKeyGroups(lifecycle.getProgress().ownedKeyGroups);
@@ -90,7 +90,8 @@ final class AttemptRunner {
             new CheckpointId(plan.getRestoreCheckpoint().getCheckpointId()),
             plan.getReplicatedRestore(),
             plan.getInput(),
-            plan.getReadUpToMillis()));
+            plan.getReadUpToMillis(),
+            jobChange));
     lifecycle.finishLaunch();
     queryWaitTimer.cancel();
     queryWaitTimer =
@@ -115,7 +116,8 @@ final class AttemptRunner {
         Math.min(
             clock.convertToElapsedNanos(plan.getReadUpToMillis()),
             progress.startNanos - settings.source().catchUpLag().toNanos()));
-    if (servesUnchangedKeys(plan) && progress.workerIndex >= 0) {
+    // Another job can change any key when it processes the input again.
+    if (servesUnchangedKeys(plan) && !jobChange.startsPreparedJob() && progress.workerIndex >= 0) {
       serving.startServingUnchangedKeys(progress.attempt.value(), progress.ownedKeyGroups);
     }
 

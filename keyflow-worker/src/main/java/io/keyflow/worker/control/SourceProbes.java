@@ -4,13 +4,14 @@ import static java.util.Objects.requireNonNull;
 
 import io.keyflow.api.connector.AccessProbe;
 import io.keyflow.api.connector.CheckpointStore;
-import io.keyflow.api.connector.Source;
 import io.keyflow.protocol.control.WaitCondition;
 import io.keyflow.protocol.control.WorkerReport;
 import io.keyflow.protocol.health.AccessReport;
 import io.keyflow.runtime.AccessMonitor;
 import io.keyflow.runtime.Clock;
 import io.keyflow.runtime.NodeEnvironment;
+import io.keyflow.worker.task.JobEnvironment;
+import io.keyflow.worker.task.WorkerJob;
 import java.time.Duration;
 import java.util.Map;
 import java.util.Optional;
@@ -28,16 +29,15 @@ final class SourceProbes {
 
   private static final String UNUSED_PREFIX = "access-probe/";
 
+  private final NodeEnvironment environment;
+  private final Executor controlThread;
   private final Clock clock;
   private final Map<String, AccessMonitor> monitors = new TreeMap<>();
   private final AccessMonitor storeMonitor;
   private long requestEndNanos;
 
   SourceProbes(
-      NodeEnvironment environment,
-      Executor controlThread,
-      Map<String, Source> sources,
-      CheckpointStore store) {
+      NodeEnvironment environment, Executor controlThread, WorkerJob job, CheckpointStore store) {
     storeMonitor =
         new AccessMonitor(
             environment,
@@ -46,14 +46,24 @@ final class SourceProbes {
             () -> store.listObjects(UNUSED_PREFIX, null),
             () -> {});
     clock = environment.getClock();
-    new TreeMap<>(sources)
+    this.environment = environment;
+    this.controlThread = controlThread;
+    setJob(job);
+  }
+
+  /** Closes the probes of the previous job. */
+  void setJob(WorkerJob job) {
+    monitors.values().forEach(AccessMonitor::close);
+    monitors.clear();
+    var jobEnvironment = new JobEnvironment(environment, job.classLoader());
+    new TreeMap<>(job.sources())
         .forEach(
             (name, source) -> {
               AccessProbe probe = source.createProbe();
               monitors.put(
                   name,
                   new AccessMonitor(
-                      environment,
+                      jobEnvironment,
                       controlThread,
                       name,
                       probe::checkAccess,

@@ -1,6 +1,5 @@
 package io.keyflow.worker.control;
 
-import io.keyflow.api.graph.JobGraph;
 import io.keyflow.protocol.assignment.KeyGroupSets;
 import io.keyflow.protocol.assignment.LocationTables;
 import io.keyflow.protocol.control.Assignment;
@@ -34,11 +33,13 @@ final class StandbyWarmUp {
   private static final Duration KEY_SAMPLE_INTERVAL = Duration.ofMillis(100);
 
   private final Clock clock;
-  private final JobGraph graph;
+
   private final Scheduler scheduler;
   private final ControlSettings settings;
   private final Dataflow dataflow;
   private boolean isNeeded;
+  private boolean isBlocked;
+  private Scheduler.Cancellable endTimer = () -> {};
   private OwnershipEpoch epoch = OwnershipEpoch.NONE;
   private InputPosition input = InputPosition.getDefaultInstance();
   private Consumer<WarmUpServing> queryStarter = _ -> {};
@@ -46,14 +47,9 @@ final class StandbyWarmUp {
   /** Not null while the warm-up runs. */
   private @Nullable WarmUpServing serving;
 
-  StandbyWarmUp(
-      Clock clock,
-      Scheduler scheduler,
-      ControlSettings settings,
-      JobGraph graph,
-      Dataflow dataflow) {
+  StandbyWarmUp(Clock clock, Scheduler scheduler, ControlSettings settings, Dataflow dataflow) {
     this.clock = clock;
-    this.graph = graph;
+
     this.scheduler = scheduler;
     this.settings = settings;
     this.dataflow = dataflow;
@@ -78,7 +74,7 @@ final class StandbyWarmUp {
 
   /** Starts the warm-up, unless this process has had one or has been a member. */
   void startIfNeeded(AttemptProgress progress, Runnable onFinished) {
-    if (!isNeeded || progress.assignment.getWorkersCount() == 0) {
+    if (!isNeeded || isBlocked || progress.assignment.getWorkersCount() == 0) {
       return;
     }
     isNeeded = false;
@@ -88,19 +84,33 @@ final class StandbyWarmUp {
     serving =
         new WarmUpServing(
             clock,
-            graph,
             dataflow,
             LocationTables.createTable(
                 "warm-up", epoch.value(), plan.assignment(), Registry.getDefaultInstance()),
             settings.warmUpDuration());
     queryStarter.accept(serving);
     refreshKeySamples();
-    scheduler.schedule(
-        settings.warmUpDuration(),
-        () -> {
-          cancelWarmUp();
-          onFinished.run();
-        });
+    endTimer =
+        scheduler.schedule(
+            settings.warmUpDuration(),
+            () -> {
+              cancelWarmUp();
+              onFinished.run();
+            });
+  }
+
+  /** Delays the warm-up while the worker lacks the job of the log. */
+  void setBlocked(boolean blocked) {
+    isBlocked = blocked;
+  }
+
+  /** Ends a warm-up in progress, because the job changes. It then starts again. */
+  void restartWarmUp() {
+    if (serving != null) {
+      endTimer.cancel();
+      cancelWarmUp();
+      isNeeded = true;
+    }
   }
 
   /** Ends the warm-up, or keeps it from starting. */

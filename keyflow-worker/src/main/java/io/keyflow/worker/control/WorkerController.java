@@ -1,9 +1,6 @@
 package io.keyflow.worker.control;
 
 import io.keyflow.api.connector.CheckpointStore;
-import io.keyflow.api.connector.Source;
-import io.keyflow.api.graph.JobGraph;
-import io.keyflow.api.graph.StageNode;
 import io.keyflow.protocol.ProtocolVersions;
 import io.keyflow.protocol.control.AttemptFailure;
 import io.keyflow.protocol.control.AttemptPlan;
@@ -27,6 +24,7 @@ import io.keyflow.runtime.config.ConfigException;
 import io.keyflow.runtime.transport.Transport;
 import io.keyflow.worker.dataflow.Dataflow;
 import io.keyflow.worker.dataflow.DataflowListener;
+import io.keyflow.worker.dataflow.JobStages;
 import io.keyflow.worker.dataflow.WorkerSnapshot;
 import io.keyflow.worker.lease.DeathDetector;
 import io.keyflow.worker.lease.OwnershipLease;
@@ -39,9 +37,7 @@ import java.time.Duration;
 import java.time.temporal.ChronoUnit;
 import java.util.BitSet;
 import java.util.List;
-import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Executor;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -78,6 +74,7 @@ public final class WorkerController {
   private final StandbyWarmUp warmUp;
   private final SourceProbes sourceProbes;
   private final MachineProbation machineProbation;
+  private final JobController jobs;
   private final StoreProof storeProof;
   private final WorkerQueryBackend queryBackend;
   private final DrainRequest drain = new DrainRequest();
@@ -96,11 +93,10 @@ public final class WorkerController {
   public WorkerController(
       NodeEnvironment environment,
       ControlSettings settings,
-      JobGraph graph,
-      Map<String, Source> sources,
+      JobLoader jobLoader,
       CheckpointStore store,
       DeathDetector deathDetector,
-      BiFunction<Executor, DataflowListener, Dataflow> dataflowFactory) {
+      BiFunction<Scheduler, DataflowListener, Dataflow> dataflowFactory) {
     this.settings = settings;
     this.store = store;
     Transport transport = environment.createControlTransport("control");
@@ -133,10 +129,9 @@ public final class WorkerController {
     dataflow = dataflowFactory.apply(scheduler, new ProgressListener());
 
     metrics = new WorkerMetrics(environment, dataflow, serving);
-    List<String> stageNames = graph.stages().stream().map(StageNode::name).toList();
+
     var loader =
-        new KeyGroupLoader(
-            environment, scheduler, store, dataflow, stageNames, settings.restoreParallelism());
+        new KeyGroupLoader(environment, scheduler, store, dataflow, settings.restoreParallelism());
 
     Function<Boolean, SnapshotUploader> uploaders =
         isCompaction ->
@@ -144,18 +139,16 @@ public final class WorkerController {
                 environment,
                 scheduler,
                 store,
-                graph,
                 metrics::getStateBytes,
                 link::sendToLeader,
                 isCompaction);
     reports.addReporter(
         report -> report.addAllCredentialWarnings(environment.getCredentialWarnings()));
-    warmUp = new StandbyWarmUp(environment.getClock(), scheduler, settings, graph, dataflow);
-    sourceProbes = new SourceProbes(environment, scheduler, sources, store);
+    warmUp = new StandbyWarmUp(environment.getClock(), scheduler, settings, dataflow);
+    sourceProbes = new SourceProbes(environment, scheduler, dataflow.getJob().getCode(), store);
     queryBackend =
         new WorkerQueryBackend(
-            graph,
-            dataflow,
+            dataflow.getJob(),
             serving,
             settings.lease().trustLocalClock()
                 ? null
@@ -174,6 +167,8 @@ public final class WorkerController {
     checkpoints =
         new CheckpointParticipant(
             context, uploaders.apply(false), uploaders.apply(true), ownership);
+    jobs = new JobController(context, jobLoader, warmUp);
+    reports.addReporter(jobs::addReport);
     reports.addReporter(attempts::addReport);
     reports.addReporter(this::addReport);
     reports.addReporter(ownership::addReport);
@@ -250,6 +245,7 @@ public final class WorkerController {
       lease.releaseAttemptsBelow(Long.MAX_VALUE);
       serving.stopServing();
       reports.stop();
+      jobs.stop();
       attempts.stop();
       checkpoints.cancelUploads();
       link.close();
@@ -271,6 +267,7 @@ public final class WorkerController {
 
       case CLUSTER_STATE -> applyClusterState(message.getClusterState());
       case ATTEMPT_PREVIEW -> ownership.prepareAttempt(message.getAttemptPreview());
+      case JOB_PLAN -> jobs.applyPlan(message.getJobPlan());
       case ATTEMPT_PLAN -> startAttempt(message.getAttemptPlan());
       case TRIGGER_CHECKPOINT -> triggerCheckpoint(message.getTriggerCheckpoint());
       case LOG_ROUTE -> checkpoints.applyLogRoute(message.getLogRoute());
@@ -294,7 +291,6 @@ public final class WorkerController {
       case LEASE_GRANT,
           DATAGRAM_SESSION,
           COORDINATOR_ANNOUNCEMENT,
-          JOB_PLAN,
           HEARTBEAT_RECEIPT,
           BODY_NOT_SET -> {}
     }
@@ -304,13 +300,14 @@ public final class WorkerController {
     if (plan.getAttempt() > lifecycle.getProgress().attempt.value()) {
       ownership
           .resolvePlannedAssignment(plan)
+          .filter(jobs::canEnterAttempt)
           .ifPresent(
               assignment -> {
                 statisticsDelayEndNanos =
                     plan.hasReplicatedRestore()
                         ? clock.getElapsedNanos() + STATISTICS_DELAY_AFTER_PLAN_NANOS
                         : 0;
-                attempts.startAttempt(plan, assignment);
+                attempts.startAttempt(plan, assignment, jobs.enterAttempt(plan));
                 checkpoints.onAttemptStarted();
                 ownership.onAttemptStarted();
               });
@@ -396,6 +393,12 @@ public final class WorkerController {
     @Override
     public void onRolledBack(AttemptId attempt, List<BitSet> missingKeyGroups) {
       attempts.onRolledBack(missingKeyGroups);
+    }
+
+    @Override
+    public void onJobChanged(JobStages job) {
+      queryBackend.setJob(job);
+      sourceProbes.setJob(job.getCode());
     }
 
     @Override

@@ -1,8 +1,7 @@
 package io.keyflow.worker.dataflow;
 
 import io.keyflow.api.connector.CheckpointStore;
-import io.keyflow.api.evolution.StageSchema;
-import io.keyflow.operators.view.ViewReader;
+import io.keyflow.api.evolution.JobSchema;
 import io.keyflow.protocol.control.Assignment;
 import io.keyflow.protocol.control.HeldEventsRequest;
 import io.keyflow.protocol.control.HeldEventsResponse;
@@ -17,11 +16,10 @@ import io.keyflow.state.DetachedKeyGroup;
 import io.keyflow.worker.backup.Backups;
 import io.keyflow.worker.backup.LogParts;
 import io.keyflow.worker.shuffle.SavePlan;
-import io.keyflow.worker.task.keyed.ReplayTracker;
+import io.keyflow.worker.task.WorkerJob;
 import java.time.Duration;
 import java.util.List;
 import java.util.function.Consumer;
-import java.util.function.IntFunction;
 
 /**
  * The source tasks, shuffle and keyed tasks of one worker. They outlive attempts.
@@ -96,20 +94,25 @@ public interface Dataflow extends AutoCloseable {
   void updateResubmissions(
       AttemptId attempt, List<Resubmission> resubmissions, CheckpointStore store);
 
-  /** Returns the number of keyed tasks per stage. */
-  int getKeyedTaskCount();
-
-  /** Creates a reader of one task's state for one query thread. Any thread may call this. */
-  ViewReader createViewReader(int stageIndex, int taskIndex);
-
-  /** Creates an empty key group to restore into. Any thread may call this. */
-  DetachedKeyGroup createDetachedKeyGroup(int stageIndex, int keyGroup);
+  /** Returns the job of the latest attempt, or the one that this standby has changed to. */
+  JobStages getJob();
 
   /**
-   * Like {@link #createDetachedKeyGroup}, for blocks written with {@code storedSchema}. Any thread
-   * may call this.
+   * Starts the tasks of {@code job} beside the present ones, loads its reference tables and warms
+   * it up. No other job may be prepared. The dataflow unloads the job when it no longer needs it.
+   *
+   * @param job may be the present job, whose state then changes to {@code schema}
    */
-  IntFunction<DetachedKeyGroup> planRestore(int stageIndex, StageSchema storedSchema);
+  JobPreparation prepareJob(WorkerJob job, JobSchema schema, JobPreparation.Plan plan);
+
+  /** Stops the prepared job. */
+  void discardPreparedJob();
+
+  /**
+   * Replaces the present job with the prepared one. Requires that the worker is no member of {@code
+   * attempt}, which is the latest, and in no handoff or warm-up.
+   */
+  void changeStandbyJob(AttemptId attempt);
 
   /**
    * Returns an upper bound on the age of the input that this worker's tasks have not processed
@@ -127,18 +130,6 @@ public interface Dataflow extends AutoCloseable {
 
   /** Applies the least result of {@link #checkQueues} on any worker. */
   void setQueueLimit(long limitBytes);
-
-  /**
-   * Returns a time such that one keyed task's state reflects all input that existed then. Any
-   * thread may call this once that task has rolled back.
-   */
-  long getReadUpToNanos(int stageIndex, int taskIndex);
-
-  /** See {@link ReplayTracker#hasRolledBack}. Any thread may call this. */
-  boolean hasRolledBack(int stageIndex, int taskIndex, long attempt);
-
-  /** See {@link ReplayTracker#getUnchangedReadUpToNanos}. Any thread may call this. */
-  long getUnchangedReadUpToNanos(int stageIndex, int taskIndex);
 
   /** Returns what the tasks are waiting for and retry by themselves. */
   List<WaitCondition> getWaitConditions(boolean isCatchingUp);

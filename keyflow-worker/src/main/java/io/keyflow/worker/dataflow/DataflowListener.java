@@ -21,6 +21,12 @@ public interface DataflowListener {
    */
   void onRolledBack(AttemptId attempt, List<BitSet> missingKeyGroups);
 
+  /**
+   * The tasks of a new job have the state of the previous one, so that its views can be read. It
+   * precedes {@link #onRolledBack} of the job's first attempt.
+   */
+  default void onJobChanged(JobStages job) {}
+
   /** Every keyed task has all its key groups. */
   void onRestored(AttemptId attempt);
 

@@ -25,9 +25,9 @@ final class DataflowMonitor {
   private final WorkerMemory memory;
   private final Clock clock;
   private final Exchange exchange;
-  private final Tasks tasks;
-  private final ResubmissionTask resubmissionTask;
-  private final StatisticsSampler statistics;
+  private volatile Tasks tasks;
+  private ResubmissionTask resubmissionTask;
+  private StatisticsSampler statistics;
   private long earlierRejectedRecordCount;
 
   DataflowMonitor(
@@ -44,6 +44,12 @@ final class DataflowMonitor {
     this.tasks = tasks;
     this.resubmissionTask = resubmissionTask;
     statistics = new StatisticsSampler(tasks);
+  }
+
+  void setJob(JobRuntime job) {
+    tasks = job.getTasks();
+    resubmissionTask = job.getResubmissionTask();
+    statistics = statistics.createSuccessor(tasks);
   }
 
   void recordAttemptEnd(DataflowAttempt attempt) {

@@ -7,6 +7,7 @@ import io.keyflow.protocol.id.AttemptId;
 import io.keyflow.protocol.id.CheckpointId;
 import io.keyflow.protocol.id.OwnershipEpoch;
 import io.keyflow.protocol.manifest.InputPosition;
+import java.util.List;
 
 /**
  * One worker's view of an ownership epoch.
@@ -25,7 +26,18 @@ public record DataflowPlan(
     CheckpointId durableCheckpointId,
     ReplicatedRestore replicatedRestore,
     InputPosition input,
-    long readUpToMillis) {
+    long readUpToMillis,
+    JobChange jobChange) {
+  /**
+   * How the job of an attempt differs from earlier ones.
+   *
+   * @param startsPreparedJob whether the job of {@link Dataflow#prepareJob} replaces the present
+   *     one
+   * @param addedStages those that the restored checkpoint lacks
+   */
+  public record JobChange(boolean startsPreparedJob, List<String> addedStages) {
+    public static final JobChange NONE = new JobChange(false, List.of());
+  }
 
   /** Creates a plan that restores no replicated checkpoint. */
   public DataflowPlan(
@@ -42,7 +54,8 @@ public record DataflowPlan(
         durableCheckpointId,
         ReplicatedRestore.getDefaultInstance(),
         input,
-        readUpToMillis);
+        readUpToMillis,
+        JobChange.NONE);
   }
 
   public boolean restoresReplicatedCheckpoint() {
@@ -68,6 +81,7 @@ public record DataflowPlan(
         durableCheckpointId,
         replicatedRestore,
         input,
-        readUpToMillis);
+        readUpToMillis,
+        jobChange);
   }
 }

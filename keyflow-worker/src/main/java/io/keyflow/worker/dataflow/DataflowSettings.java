@@ -20,4 +20,16 @@ public record DataflowSettings(
     int sourceTaskCount,
     ShuffleConfig shuffle,
     SourceConfig source,
-    FailureSettings failures) {}
+    FailureSettings failures) {
+  DataflowSettings withJobFingerprint(String fingerprint) {
+    return new DataflowSettings(
+        incarnation,
+        shufflePort,
+        transferPort,
+        keyedTaskCount,
+        sourceTaskCount,
+        shuffle,
+        source,
+        new FailureSettings(failures.functionTimeout(), failures.maxHeldBytes(), fingerprint));
+  }
+}

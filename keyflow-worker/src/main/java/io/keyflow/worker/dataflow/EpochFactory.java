@@ -5,18 +5,17 @@ import io.keyflow.protocol.assignment.KeyGroupSets;
 import io.keyflow.protocol.control.Assignment;
 import io.keyflow.protocol.manifest.StageWatermark;
 import io.keyflow.runtime.Clock;
-import io.keyflow.worker.backup.BackupService;
 import io.keyflow.worker.memory.MemoryQuota;
 import io.keyflow.worker.shuffle.EpochChannels;
 import io.keyflow.worker.shuffle.Exchange;
 import io.keyflow.worker.shuffle.PauseRequest;
 import io.keyflow.worker.shuffle.WorkerRoutes;
+import io.keyflow.worker.task.BackupFeed;
 import io.keyflow.worker.task.JobClock;
 import io.keyflow.worker.task.OutputQuota;
 import io.keyflow.worker.task.SplitCatalog;
 import io.keyflow.worker.task.TaskEpoch;
 import io.keyflow.worker.task.keyed.KeyedTask;
-import io.keyflow.worker.task.resubmit.ResubmissionTask;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
@@ -33,9 +32,8 @@ final class EpochFactory {
   private final Clock clock;
   private final Executor controlExecutor;
   private final Exchange exchange;
-  private final BackupService backups;
-  private final Tasks tasks;
-  private final ResubmissionTask resubmissionTask;
+
+  private JobRuntime job;
   private MemoryQuota latestMemoryQuota;
   private @Nullable WorkerRoutes latestRoutes;
 
@@ -47,27 +45,31 @@ final class EpochFactory {
       Clock clock,
       Executor controlExecutor,
       Exchange exchange,
-      BackupService backups,
-      Tasks tasks,
-      ResubmissionTask resubmissionTask,
+      JobRuntime job,
       MemoryQuota initialMemoryQuota) {
     this.settings = settings;
     this.clock = clock;
     this.controlExecutor = controlExecutor;
     this.exchange = exchange;
-    this.backups = backups;
-    this.tasks = tasks;
-    this.resubmissionTask = resubmissionTask;
+    this.job = job;
     latestMemoryQuota = initialMemoryQuota;
   }
 
-  DataflowAttempt createAttempt(DataflowPlan plan) {
+  Exchange getExchange() {
+    return exchange;
+  }
+
+  void setJob(JobRuntime nextJob) {
+    job = nextJob;
+  }
+
+  DataflowAttempt createAttempt(DataflowPlan plan, BackupFeed backups) {
     var outputQuota = new OutputQuota(settings.shuffle().outputBufferSize().bytes());
     return new DataflowAttempt(
         plan.attempt(),
-        new SnapshotCollector(plan, outputQuota, clock),
+        new SnapshotCollector(job.getCode().graph(), plan, outputQuota, clock),
         outputQuota,
-        backups.createFeed(plan.attempt()));
+        backups);
   }
 
   /**
@@ -97,6 +99,7 @@ final class EpochFactory {
       DataflowListener epochListener,
       Runnable onConnected) {
 
+    Tasks tasks = job.getTasks();
     WorkerRoutes routes = prepareRoutes(plan.assignment());
     int workerIndex = routes.getWorkerIndex();
     int keyedTaskCount = tasks.listKeyedTasks().size();
@@ -121,7 +124,7 @@ final class EpochFactory {
     var launcher =
         new TaskLauncher(
             tasks,
-            readsResubmissions ? resubmissionTask : null,
+            readsResubmissions ? job.getResubmissionTask() : null,
             plan,
             ownedKeyGroups,
             new TaskEpoch(
@@ -149,7 +152,7 @@ final class EpochFactory {
         Math.min(
             plan.readUpToMillis(),
             clock.getClusterMillis() - settings.source().catchUpLag().toMillis());
-    for (List<KeyedTask<?>> stageTasks : tasks.stages()) {
+    for (List<KeyedTask<?>> stageTasks : job.getTasks().stages()) {
       millisByStage.add(millis);
       String stageName = stageTasks.getFirst().getDefinition().stage().name();
       for (StageWatermark clocks : plan.input().getWatermarksList()) {

@@ -3,6 +3,7 @@ package io.keyflow.worker.dataflow;
 import io.keyflow.protocol.control.AttemptFailure;
 import io.keyflow.protocol.id.AttemptId;
 import io.keyflow.worker.backup.BackupService;
+import io.keyflow.worker.backup.BackupStages;
 import io.keyflow.worker.backup.PromotedCopies;
 import io.keyflow.worker.task.keyed.KeyedTask;
 import java.util.ArrayList;
@@ -26,7 +27,11 @@ import java.util.function.Consumer;
 final class Promotion implements DataflowListener {
   /** The parts of the dataflow that a promotion uses. */
   record Host(
-      Tasks tasks, BackupService backups, SnapshotCollector snapshots, Executor controlExecutor) {}
+      Tasks tasks,
+      BackupStages stages,
+      BackupService backups,
+      SnapshotCollector snapshots,
+      Executor controlExecutor) {}
 
   private final Host host;
   private final DataflowPlan plan;
@@ -150,7 +155,7 @@ final class Promotion implements DataflowListener {
     public void run() {
       if (isAbandoned) {
         if (result.isPresent()) {
-          host.backups().returnCopies(plan.getRestoreCheckpointId(), result.get());
+          host.backups().returnCopies(plan.getRestoreCheckpointId(), host.stages(), result.get());
         }
       } else if (result.isPresent()) {
         adoptCopies(result.get());

@@ -49,12 +49,15 @@ final class QueueLimiter {
 
     TaskSample(KeyedTaskStatistics statistics) {
       this.statistics = statistics;
+      inputBytes = statistics.getInputBytes();
+      outputBytes = statistics.getOutputBytes();
+      processingNanos = statistics.getProcessingNanos();
     }
   }
 
   private final ShuffleConfig config;
   private final WorkerMemory memory;
-  private final List<TaskSample> samples;
+  private List<TaskSample> samples = List.of();
   private long sampleNanos;
   private double requestedBytes = Double.POSITIVE_INFINITY;
   private long appliedBytes = Long.MAX_VALUE;
@@ -70,6 +73,10 @@ final class QueueLimiter {
   QueueLimiter(ShuffleConfig config, WorkerMemory memory, Tasks tasks) {
     this.config = config;
     this.memory = memory;
+    setTasks(tasks);
+  }
+
+  void setTasks(Tasks tasks) {
     samples =
         tasks.listKeyedTasks().stream().map(task -> new TaskSample(task.getStatistics())).toList();
   }

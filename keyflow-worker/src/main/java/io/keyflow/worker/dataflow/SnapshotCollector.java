@@ -2,6 +2,9 @@ package io.keyflow.worker.dataflow;
 
 import static java.util.Objects.requireNonNull;
 
+import io.keyflow.api.graph.JobGraph;
+import io.keyflow.api.graph.StageNode;
+import io.keyflow.checkpoint.OutputRecords;
 import io.keyflow.protocol.assignment.JobTime;
 import io.keyflow.protocol.id.AttemptId;
 import io.keyflow.protocol.id.CheckpointId;
@@ -10,6 +13,7 @@ import io.keyflow.protocol.manifest.StageWatermark;
 import io.keyflow.runtime.Clock;
 import io.keyflow.state.StateSnapshot;
 import io.keyflow.worker.shuffle.Barrier;
+import io.keyflow.worker.task.OutputBlock;
 import io.keyflow.worker.task.OutputQuota;
 import io.keyflow.worker.task.TaggedOutput;
 import io.keyflow.worker.task.TaskSnapshot;
@@ -36,6 +40,7 @@ final class SnapshotCollector {
   record Share(int taskCount, BitSet keyGroups) {}
 
   private final AttemptId attempt;
+  private final JobGraph graph;
   private final CheckpointId restoreCheckpointId;
 
   /** By the first checkpoint to which each share applies. A handoff changes it. */
@@ -55,7 +60,8 @@ final class SnapshotCollector {
   private CheckpointId releasedCheckpointId;
   private CheckpointId combinedCheckpointId = CheckpointId.NONE;
 
-  SnapshotCollector(DataflowPlan plan, OutputQuota outputQuota, Clock clock) {
+  SnapshotCollector(JobGraph graph, DataflowPlan plan, OutputQuota outputQuota, Clock clock) {
+    this.graph = graph;
     this.attempt = plan.attempt();
     this.restoreCheckpointId = plan.getRestoreCheckpointId();
     this.releasedCheckpointId = plan.durableCheckpointId();
@@ -97,7 +103,9 @@ final class SnapshotCollector {
   /** Returns the worker's snapshot if this was the last task's. */
   Optional<WorkerSnapshot> addSnapshot(TaskSnapshot snapshot) {
     CheckpointId checkpointId = snapshot.barrier().checkpointId();
-    snapshot.outputs().forEach(block -> outputs.add(new TaggedOutput(checkpointId, block)));
+    snapshot
+        .outputs()
+        .forEach(block -> outputs.add(new TaggedOutput(checkpointId, getSinkName(block), block)));
     beginCheckpoint(checkpointId);
     if (!checkpointId.isAfter(lastAbortedCheckpointId)) {
       closeState(snapshot);
@@ -140,6 +148,12 @@ final class SnapshotCollector {
   /** Returns the checkpoint after whose barrier the output quota counts. */
   CheckpointId getReleasedCheckpointId() {
     return releasedCheckpointId;
+  }
+
+  private String getSinkName(OutputBlock block) {
+    return block.hasRejectedRecords()
+        ? OutputRecords.REJECTED_SINK
+        : graph.sinks().get(block.sinkIndex()).name();
   }
 
   private boolean isReleased(TaggedOutput output) {
@@ -193,6 +207,7 @@ final class SnapshotCollector {
         barrier.checkpointId(),
         barrier.savePlan(),
         keyGroups,
+        graph.stages().stream().map(StageNode::name).toList(),
         List.copyOf(statesByStage.values()),
         List.copyOf(loggedStatesByStage.values()),
         input.addAllWatermarks(clocksByStage.values()).build(),

@@ -33,12 +33,26 @@ final class StatisticsSampler {
   private final BitSet tasksBlockedInWrite = new BitSet();
   private long previousSampleNanos;
 
+  // What turns the tasks' counters into totals since the start of the process.
+  private long sourceRecordOffset;
+  private long processedRecordOffset;
+  private long processingOffsetNanos;
+
   StatisticsSampler(Tasks tasks) {
     sourceTasks = tasks.listSourceTasks();
     keyedTasks = tasks.listKeyedTasks();
     hotKeys = new HotKeyEstimator(keyedTasks);
     load = new LoadSampler(tasks);
     undoTurnovers = new double[keyedTasks.size()];
+  }
+
+  /** Returns the sampler of the next job. Its totals continue these, without its warm-up. */
+  StatisticsSampler createSuccessor(Tasks tasks) {
+    var next = new StatisticsSampler(tasks);
+    next.sourceRecordOffset = countSourceRecords() - next.countSourceRecords();
+    next.processedRecordOffset = countProcessedRecords() - next.countProcessedRecords();
+    next.processingOffsetNanos = sumProcessingNanos() - next.sumProcessingNanos();
+    return next;
   }
 
   /** Returns the tasks' statistics. State sizes date from the previous call. */
@@ -60,7 +74,7 @@ final class StatisticsSampler {
         .ifPresent(report -> sample.setLoad(report.toBuilder().setEpoch(epoch.value())));
     return sample
         .setSampleTimeNanos(nowNanos)
-        .setSourceRecordCount(sumOverSources(SourceStatus::getRecordCount))
+        .setSourceRecordCount(countSourceRecords())
         .setSourceLagRecords(sumOverSources(SourceStatus::getLagRecords))
         .setSourceLagOutdated(
             sourceTasks.stream()
@@ -68,8 +82,8 @@ final class StatisticsSampler {
                     task ->
                         task.getStatus().getLag().recordCountNanos()
                             < nowNanos - MAX_SOURCE_LAG_AGE_NANOS))
-        .setProcessedRecordCount(sumOverStages(KeyedTaskStatistics::getRecordCount))
-        .setProcessingNanos(sumOverStages(KeyedTaskStatistics::getProcessingNanos))
+        .setProcessedRecordCount(countProcessedRecords())
+        .setProcessingNanos(sumProcessingNanos())
         .setStateBytes(sumOverStages(task -> task.getStateStatistics().stateBytes()))
         .setKeyCount(sumOverStages(task -> task.getStateStatistics().keyCount()))
         .setStateChanged(sumOverStages(task -> task.getStateStatistics().dirtyBytes()) > 0)
@@ -104,6 +118,18 @@ final class StatisticsSampler {
     long elapsedNanos = Math.max(1, nowNanos - previousSampleNanos);
     previousSampleNanos = nowNanos;
     return (float) (1e9 * maxIncrease / elapsedNanos);
+  }
+
+  private long countSourceRecords() {
+    return sourceRecordOffset + sumOverSources(SourceStatus::getRecordCount);
+  }
+
+  private long countProcessedRecords() {
+    return processedRecordOffset + sumOverStages(KeyedTaskStatistics::getRecordCount);
+  }
+
+  private long sumProcessingNanos() {
+    return processingOffsetNanos + sumOverStages(KeyedTaskStatistics::getProcessingNanos);
   }
 
   private long sumOverSources(ToLongFunction<SourceStatus> statistic) {

@@ -3,10 +3,7 @@ package io.keyflow.worker.dataflow;
 import static java.util.Objects.requireNonNull;
 
 import io.keyflow.api.connector.CheckpointStore;
-import io.keyflow.api.connector.Source;
-import io.keyflow.api.evolution.StageSchema;
-import io.keyflow.api.graph.JobGraph;
-import io.keyflow.operators.view.ViewReader;
+import io.keyflow.api.evolution.JobSchema;
 import io.keyflow.protocol.assignment.AssignmentUpdates;
 import io.keyflow.protocol.assignment.Move;
 import io.keyflow.protocol.control.Assignment;
@@ -21,6 +18,7 @@ import io.keyflow.protocol.manifest.SplitPosition;
 import io.keyflow.protocol.rejected.Resubmission;
 import io.keyflow.runtime.Clock;
 import io.keyflow.runtime.NodeEnvironment;
+import io.keyflow.runtime.Scheduler;
 import io.keyflow.state.DetachedKeyGroup;
 import io.keyflow.worker.backup.BackupService;
 import io.keyflow.worker.backup.Backups;
@@ -30,20 +28,20 @@ import io.keyflow.worker.memory.MemoryQuota;
 import io.keyflow.worker.memory.WorkerMemory;
 import io.keyflow.worker.shuffle.Exchange;
 import io.keyflow.worker.shuffle.SavePlan;
+import io.keyflow.worker.task.MailboxTask;
+import io.keyflow.worker.task.WorkerJob;
 import io.keyflow.worker.task.keyed.KeyedTask;
 import io.keyflow.worker.task.resubmit.ResubmissionTask;
 import io.keyflow.worker.task.source.SourceTask;
 import java.time.Duration;
 import java.util.List;
-import java.util.Map;
-import java.util.concurrent.Executor;
 import java.util.function.Consumer;
-import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Runs a job graph on one worker. Threads, connections, readers and state are created once; an
- * attempt replaces only the channels between them.
+ * Runs a job graph on one worker. An attempt replaces only the channels between its tasks. One that
+ * changes the job also replaces the tasks, but keeps the connections, the state and the backups
+ * (J1).
  *
  * <p>Thread ownership: see {@link Dataflow}.
  */
@@ -51,19 +49,29 @@ public final class TaskGraph implements Dataflow {
 
   private final DataflowSettings settings;
 
-  private final Executor controlExecutor;
+  private final Scheduler controlExecutor;
   private final DataflowListener listener;
   private final Exchange exchange;
 
   private final BackupService backups;
-  private final Tasks tasks;
-  private final ResubmissionTask resubmissionTask;
+  private final NodeEnvironment environment;
+  private final WorkerMemory memory;
+  private final CurrentTables tables;
   private final EpochFactory epochs;
-  private final BarrierInjector barriers;
+
   private final DataflowMonitor monitor;
   private final Clock clock;
   private final MemoryQuota memoryQuota;
   private final QueueLimiter queueLimiter;
+  private JobRuntime job;
+  private Tasks tasks;
+  private ResubmissionTask resubmissionTask;
+  private BarrierInjector barriers;
+  private @Nullable JobPreparer preparer;
+
+  /** Created for the first warm-up of a prepared job. */
+  private @Nullable Exchange localExchange;
+
   private @Nullable DataflowAttempt current;
 
   /** Null while a joining worker prepares its first handoff. */
@@ -74,14 +82,13 @@ public final class TaskGraph implements Dataflow {
   private @Nullable Promotion promotion;
   private boolean isWarmingUp;
 
-  /** Starts the tasks and listens for other workers. {@code sources} are keyed by logical name. */
+  /** Starts the tasks and listens for other workers. */
   public TaskGraph(
       NodeEnvironment environment,
       DataflowSettings settings,
       WorkerMemory memory,
-      JobGraph graph,
-      Map<String, Source> sources,
-      Executor controlExecutor,
+      WorkerJob code,
+      Scheduler controlExecutor,
       DataflowListener listener) {
     this.settings = settings;
 
@@ -89,12 +96,18 @@ public final class TaskGraph implements Dataflow {
     clock = environment.getClock();
     this.controlExecutor = controlExecutor;
     this.listener = listener;
-    tasks = Tasks.startTasks(environment, settings, graph, sources);
+    this.environment = environment;
+    this.memory = memory;
+    job = new JobRuntime(environment, settings, code, JobSchema.of(code.graph()), null);
+    job.exportMeters();
+    tasks = job.getTasks();
+    resubmissionTask = job.getResubmissionTask();
+    tables = new CurrentTables(tasks.getTables());
     exchange =
-        new Exchange(
+        Exchange.startExchange(
             environment,
             settings.shuffle(),
-            tasks.getTables(),
+            tables,
             settings.incarnation(),
             settings.shufflePort());
     backups =
@@ -102,19 +115,10 @@ public final class TaskGraph implements Dataflow {
             environment,
             settings.incarnation(),
             settings.transferPort(),
-            tasks.createCopyLoaders(),
+            job.getBackupStages(),
             memoryQuota.getBackupMemory());
-    resubmissionTask = tasks.startResubmissionTask(environment, settings, graph, sources);
-    epochs =
-        new EpochFactory(
-            settings,
-            clock,
-            controlExecutor,
-            exchange,
-            backups,
-            tasks,
-            resubmissionTask,
-            memoryQuota);
+
+    epochs = new EpochFactory(settings, clock, controlExecutor, exchange, job, memoryQuota);
     queueLimiter = new QueueLimiter(settings.shuffle(), memory, tasks);
     barriers = new BarrierInjector(exchange, tasks, resubmissionTask);
     monitor = new DataflowMonitor(settings, memory, clock, exchange, tasks, resubmissionTask);
@@ -124,6 +128,9 @@ public final class TaskGraph implements Dataflow {
   public void startAttempt(DataflowPlan plan) {
     DataflowAttempt previous = current;
     abandonAttempt();
+    if (plan.jobChange().startsPreparedJob()) {
+      changeJob(null);
+    }
     barriers.resetDurableCheckpoint(plan.durableCheckpointId());
     boolean isMember = plan.findWorkerIndex(settings.incarnation()) >= 0;
     backups.startAttempt(
@@ -132,9 +139,12 @@ public final class TaskGraph implements Dataflow {
         isMember
             ? epochs.prepareRoutes(plan.assignment()).getMemberIncarnations()
             : AssignmentUpdates.indexByIncarnation(plan.assignment()).keySet(),
-        plan.replicatedRestore().getBackupsList());
+        plan.replicatedRestore().getBackupsList(),
+        isMember
+            ? plan.jobChange().addedStages().stream().map(job::findStageIndex).toList()
+            : List.of());
     if (isMember) {
-      DataflowAttempt attempt = epochs.createAttempt(plan);
+      DataflowAttempt attempt = createAttempt(plan);
       queueLimiter.startAttempt(attempt.outputQuota());
       if (previous != null) {
         attempt.snapshots().inheritOutput(previous.snapshots());
@@ -142,7 +152,8 @@ public final class TaskGraph implements Dataflow {
       if (plan.restoresReplicatedCheckpoint()) {
         promotion =
             new Promotion(
-                new Promotion.Host(tasks, backups, attempt.snapshots(), controlExecutor),
+                new Promotion.Host(
+                    tasks, job.getBackupStages(), backups, attempt.snapshots(), controlExecutor),
                 plan,
                 listener);
       }
@@ -161,7 +172,8 @@ public final class TaskGraph implements Dataflow {
 
   @Override
   public void startWarmUp(DataflowPlan plan) {
-    launchAttempt(epochs.createAttempt(plan), plan, new WarmUpListener(this));
+    launchAttempt(
+        createAttempt(plan), plan, new WarmUpListener(job, this::adoptKeyGroups, _ -> {}));
     isWarmingUp = true;
   }
 
@@ -194,7 +206,7 @@ public final class TaskGraph implements Dataflow {
       Assignment previous, DataflowPlan plan, Handoff.Listener handoffListener) {
     if (current == null) {
       barriers.resetDurableCheckpoint(plan.durableCheckpointId());
-      current = epochs.createAttempt(plan);
+      current = createAttempt(plan);
       queueLimiter.startAttempt(current.outputQuota());
     }
     handoff =
@@ -277,25 +289,31 @@ public final class TaskGraph implements Dataflow {
   }
 
   @Override
-  public int getKeyedTaskCount() {
-    return settings.keyedTaskCount();
+  public JobStages getJob() {
+    return job;
   }
 
   @Override
-  public ViewReader createViewReader(int stageIndex, int taskIndex) {
-    return tasks
-        .getTables()
-        .guardViewReader(tasks.stages().get(stageIndex).get(taskIndex).createViewReader());
+  public JobPreparation prepareJob(WorkerJob code, JobSchema schema, JobPreparation.Plan plan) {
+    var prepared = new JobRuntime(environment, settings, code, schema, job);
+    backups.setPreparedJob(prepared.getBackupStages());
+    preparer =
+        new JobPreparer(prepared, settings, controlExecutor, this::createLocalEpochFactory, plan);
+    return preparer;
   }
 
   @Override
-  public DetachedKeyGroup createDetachedKeyGroup(int stageIndex, int keyGroup) {
-    return tasks.getOperatorFactory(stageIndex).createDetachedKeyGroup(keyGroup);
+  public void discardPreparedJob() {
+    if (preparer != null) {
+      preparer.finishPreparation().stopTasks(MailboxTask::stopAfterCommands);
+      preparer = null;
+      backups.setPreparedJob(null);
+    }
   }
 
   @Override
-  public IntFunction<DetachedKeyGroup> planRestore(int stageIndex, StageSchema storedSchema) {
-    return tasks.getOperatorFactory(stageIndex).planRestore(storedSchema);
+  public void changeStandbyJob(AttemptId attempt) {
+    changeJob(attempt);
   }
 
   @Override
@@ -323,26 +341,6 @@ public final class TaskGraph implements Dataflow {
   public void setQueueLimit(long limitBytes) {
     memoryQuota.setQueueLimit(limitBytes == 0 ? Long.MAX_VALUE : limitBytes);
     queueLimiter.recordAppliedLimit(memoryQuota.getQueueLimitBytes());
-  }
-
-  @Override
-  public long getReadUpToNanos(int stageIndex, int taskIndex) {
-    return tasks.stages().get(stageIndex).get(taskIndex).getStatistics().getReadUpToNanos();
-  }
-
-  @Override
-  public boolean hasRolledBack(int stageIndex, int taskIndex, long attempt) {
-    return tasks.stages().get(stageIndex).get(taskIndex).getReplayTracker().hasRolledBack(attempt);
-  }
-
-  @Override
-  public long getUnchangedReadUpToNanos(int stageIndex, int taskIndex) {
-    return tasks
-        .stages()
-        .get(stageIndex)
-        .get(taskIndex)
-        .getReplayTracker()
-        .getUnchangedReadUpToNanos();
   }
 
   @Override
@@ -386,10 +384,36 @@ public final class TaskGraph implements Dataflow {
     abandonAttempt();
     exchange.skipEpoch(OwnershipEpoch.MAX);
     backups.close();
-    resubmissionTask.stopThread();
-    tasks.getTables().stopThreads();
-    tasks.listSourceTasks().forEach(SourceTask::stopThread);
-    tasks.listKeyedTasks().forEach(KeyedTask::stopThread);
+    discardPreparedJob();
+    job.stopTasks(MailboxTask::stopThread);
+  }
+
+  private void changeJob(@Nullable AttemptId standbyAttempt) {
+    JobRuntime next = requireNonNull(preparer, "No job is prepared").finishPreparation();
+    preparer = null;
+    next.replaceJob(job, controlExecutor, () -> listener.onJobChanged(next));
+    job = next;
+    tasks = next.getTasks();
+    resubmissionTask = next.getResubmissionTask();
+    tables.setTables(tasks.getTables());
+    backups.changeJob(next.getBackupStages(), standbyAttempt);
+    epochs.setJob(next);
+    queueLimiter.setTasks(tasks);
+    monitor.setJob(next);
+    barriers = new BarrierInjector(exchange, tasks, resubmissionTask);
+  }
+
+  private DataflowAttempt createAttempt(DataflowPlan plan) {
+    return epochs.createAttempt(plan, backups.createFeed(plan.attempt()));
+  }
+
+  private EpochFactory createLocalEpochFactory(JobRuntime prepared) {
+    if (localExchange == null) {
+      localExchange =
+          Exchange.createLocalExchange(environment, settings.shuffle(), settings.incarnation());
+    }
+    return new EpochFactory(
+        settings, clock, controlExecutor, localExchange, prepared, new MemoryQuota(memory, 0));
   }
 
   private void launchAttempt(

@@ -153,7 +153,9 @@ final class TaskLauncher {
       List<KeyedTask<?>> stageTasks,
       List<ChannelReader> inputs,
       BiConsumer<KeyedTask<?>, KeyedTaskPlan> launcher) {
-    StageWatermark clocks = findClocks(stageTasks.getFirst().getDefinition().stage().name());
+    String stageName = stageTasks.getFirst().getDefinition().stage().name();
+    boolean isAdded = plan.jobChange().addedStages().contains(stageName);
+    StageWatermark clocks = findClocks(stageName);
     List<BitSet> keyGroupsByTask = stageTasks.stream().map(_ -> new BitSet()).toList();
     for (int keyGroup = ownedKeyGroups.nextSetBit(0);
         keyGroup >= 0;
@@ -169,6 +171,7 @@ final class TaskLauncher {
               plan.getRestoreCheckpointId(),
               plan.durableCheckpointId(),
               keyGroupsByTask.get(taskIndex),
+              isAdded,
               clocks,
               inputs.get(taskIndex),
               getOutputs(task)));

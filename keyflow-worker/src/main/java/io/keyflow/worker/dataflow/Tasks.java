@@ -10,7 +10,6 @@ import io.keyflow.api.graph.SourceNode;
 import io.keyflow.api.graph.StageNode;
 import io.keyflow.operators.KeyedOperatorFactory;
 import io.keyflow.runtime.NodeEnvironment;
-import io.keyflow.state.CopyLoader;
 import io.keyflow.state.DetachedKeyGroup;
 import io.keyflow.worker.shuffle.TaskPartitioner;
 import io.keyflow.worker.table.ReferenceTables;
@@ -28,19 +27,20 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BiConsumer;
 import java.util.function.Supplier;
-import java.util.stream.IntStream;
 
 /** The tasks of one worker, by source index and by stage index. */
 record Tasks(List<List<SourceTask<?>>> sources, List<List<KeyedTask<?>>> stages) {
 
-  /** Creates the tasks and starts their threads. */
+  /** Creates the tasks and starts their threads. {@code operators} are by stage index. */
   static Tasks startTasks(
       NodeEnvironment environment,
       DataflowSettings settings,
       JobGraph graph,
-      Map<String, Source> connectors) {
+      Map<String, Source> connectors,
+      ReferenceTables tables,
+      List<KeyedOperatorFactory<?>> operators) {
     var tasks = new Tasks(new ArrayList<>(), new ArrayList<>());
-    var tables = new ReferenceTables(environment, graph.tables(), connectors, settings.source());
+
     var replayBufferBytes = new AtomicLong();
 
     for (SourceNode<?> node : graph.sources()) {
@@ -70,7 +70,12 @@ record Tasks(List<List<SourceTask<?>>> sources, List<List<KeyedTask<?>>> stages)
       StageNode<?> stage = graph.stages().get(stageIndex);
       var definition =
           defineStage(
-              environment, settings, stage, stageIndex, StageEventTime.of(graph, stage), tables);
+              environment,
+              settings,
+              operators.get(stageIndex),
+              stageIndex,
+              StageEventTime.of(graph, stage),
+              tables);
 
       tasks.stages.add(
           startThreads(
@@ -107,10 +112,8 @@ record Tasks(List<List<SourceTask<?>>> sources, List<List<KeyedTask<?>>> stages)
     List<MailboxTask> supervised = new ArrayList<>(listSourceTasks());
     supervised.addAll(listKeyedTasks());
     supervised.add(resubmissionTask);
-    environment.startTasklet(
-        "call-supervisor",
-        new CallSupervisor(
-            supervised, getTables(), environment, settings.failures().functionTimeout()));
+    new CallSupervisor(supervised, getTables(), environment, settings.failures().functionTimeout())
+        .startThread();
     return resubmissionTask;
   }
 
@@ -131,13 +134,6 @@ record Tasks(List<List<SourceTask<?>>> sources, List<List<KeyedTask<?>>> stages)
 
   KeyedOperatorFactory<?> getOperatorFactory(int stageIndex) {
     return stages.get(stageIndex).getFirst().getDefinition().operators();
-  }
-
-  /** Returns, by stage, what creates its empty key groups. */
-  List<CopyLoader> createCopyLoaders() {
-    return IntStream.range(0, stages.size())
-        .mapToObj(stageIndex -> getOperatorFactory(stageIndex).createCopyLoader())
-        .toList();
   }
 
   /** Passes each task of a stage its share of {@code keyGroups}, unless that is empty. */
@@ -178,15 +174,15 @@ record Tasks(List<List<SourceTask<?>>> sources, List<List<KeyedTask<?>>> stages)
   private static <O> KeyedTask.Definition<O> defineStage(
       NodeEnvironment environment,
       DataflowSettings settings,
-      StageNode<O> stage,
+      KeyedOperatorFactory<O> operators,
       int stageIndex,
       StageEventTime eventTime,
       ReferenceTables tables) {
     return new KeyedTask.Definition<>(
-        stage,
+        operators.getStage(),
         stageIndex,
         eventTime,
-        new KeyedOperatorFactory<>(stage, environment.getRandom().nextLong()),
+        operators,
         settings.keyedTaskCount(),
         settings.shuffle(),
         settings.failures(),

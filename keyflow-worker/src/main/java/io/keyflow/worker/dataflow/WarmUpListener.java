@@ -2,20 +2,30 @@ package io.keyflow.worker.dataflow;
 
 import io.keyflow.protocol.control.AttemptFailure;
 import io.keyflow.protocol.id.AttemptId;
+import io.keyflow.state.DetachedKeyGroup;
 import java.util.BitSet;
 import java.util.List;
+import java.util.function.Consumer;
 
-/** Gives a warm-up empty key groups, and ignores its progress and its failures. */
-record WarmUpListener(Dataflow dataflow) implements DataflowListener {
+/** Gives a warm-up empty key groups, and ignores its progress. */
+record WarmUpListener(
+    JobStages job, KeyGroupReceiver receiver, Consumer<AttemptFailure> failureHandler)
+    implements DataflowListener {
+  /** See {@link Dataflow#adoptKeyGroups}. */
+  @FunctionalInterface
+  interface KeyGroupReceiver {
+    void adoptKeyGroups(AttemptId attempt, int stageIndex, List<DetachedKeyGroup> keyGroups);
+  }
+
   @Override
   public void onRolledBack(AttemptId attempt, List<BitSet> missingKeyGroups) {
     for (int index = 0; index < missingKeyGroups.size(); index++) {
       int stageIndex = index;
-      dataflow.adoptKeyGroups(
+      receiver.adoptKeyGroups(
           attempt,
           stageIndex,
           missingKeyGroups.get(stageIndex).stream()
-              .mapToObj(keyGroup -> dataflow.createDetachedKeyGroup(stageIndex, keyGroup))
+              .mapToObj(keyGroup -> job.createDetachedKeyGroup(stageIndex, keyGroup))
               .toList());
     }
   }
@@ -35,5 +45,7 @@ record WarmUpListener(Dataflow dataflow) implements DataflowListener {
   }
 
   @Override
-  public void onFailure(AttemptId attempt, AttemptFailure failure) {}
+  public void onFailure(AttemptId attempt, AttemptFailure failure) {
+    failureHandler.accept(failure);
+  }
 }

@@ -15,6 +15,7 @@ import io.keyflow.runtime.NodeEnvironment;
 import io.keyflow.runtime.Scheduler;
 import io.keyflow.state.DetachedKeyGroup;
 import io.keyflow.worker.dataflow.Dataflow;
+import io.keyflow.worker.dataflow.JobStages;
 import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.BitSet;
@@ -50,10 +51,11 @@ public final class KeyGroupLoader {
   private final Scheduler scheduler;
   private final CheckpointStore store;
   private final Dataflow dataflow;
-  private final List<String> stageNames;
-  private final List<StageLoad> stages;
+
   private final int parallelism;
   private final ReadQueue readQueue;
+  private JobStages job;
+  private List<StageLoad> stages;
   private Runnable statusListener = () -> {};
 
   private CheckpointReference checkpoint = CheckpointReference.getDefaultInstance();
@@ -74,14 +76,13 @@ public final class KeyGroupLoader {
       Scheduler scheduler,
       CheckpointStore store,
       Dataflow dataflow,
-      List<String> stageNames,
       int parallelism) {
     this.environment = environment;
     this.scheduler = scheduler;
     this.store = store;
     this.dataflow = dataflow;
-    this.stageNames = stageNames;
-    this.stages = stageNames.stream().map(_ -> new StageLoad()).toList();
+    job = dataflow.getJob();
+    stages = createStageLoads(job);
     this.parallelism = parallelism;
     readQueue =
         new ReadQueue(environment, scheduler, READS_PER_BATCH * parallelism, new ReadListener());
@@ -107,6 +108,7 @@ public final class KeyGroupLoader {
     expected = (BitSet) ownedKeyGroups.clone();
     expected.andNot(heldByTasks);
     stages.forEach(stage -> stage.required.clear());
+    selectJob(dataflow.getJob());
     selectCheckpoint(restoreCheckpoint);
     setRestoringWorkerCount(memberCount);
     advanceLoading();
@@ -166,6 +168,18 @@ public final class KeyGroupLoader {
     var needed = (BitSet) expected.clone();
     stages.forEach(stage -> needed.or(stage.required));
     return needed;
+  }
+
+  private static List<StageLoad> createStageLoads(JobStages job) {
+    return job.getCode().graph().stages().stream().map(_ -> new StageLoad()).toList();
+  }
+
+  private void selectJob(JobStages selected) {
+    if (!selected.equals(job)) {
+      stages.forEach(stage -> freeKeyGroups(stage.takeAll()));
+      job = selected;
+      stages = createStageLoads(selected);
+    }
   }
 
   private void selectCheckpoint(CheckpointReference selected) {
@@ -241,6 +255,7 @@ public final class KeyGroupLoader {
   }
 
   private void startStageBatches(CheckpointReader source, int stageIndex, BitSet candidates) {
+    JobStages loadedJob = job;
     StageLoad stage = stages.get(stageIndex);
     int batchSize =
         Math.clamp(
@@ -260,12 +275,13 @@ public final class KeyGroupLoader {
       var batch =
           new LoadBatch(
               source,
-              stageNames.get(stageIndex),
+              job.getCode().graph().stages().get(stageIndex).name(),
               keyGroups,
               read -> readQueue.submitRead(read, isNeeded));
       CompletableFuture<List<DetachedKeyGroup>> result =
           batch.loadKeyGroups(
-              environment.getBlockingExecutor(), () -> createKeyGroupFactory(source, stageIndex));
+              environment.getBlockingExecutor(),
+              () -> createKeyGroupFactory(source, loadedJob, stageIndex));
       var _ =
           result.whenComplete(
               (_, _) -> scheduler.execute(() -> finishBatch(source, stage, keyGroups, result)));
@@ -276,15 +292,15 @@ public final class KeyGroupLoader {
    * Key groups of a stage that the checkpoint has are converted from its schema; those of a new
    * stage are empty.
    */
-  private IntFunction<DetachedKeyGroup> createKeyGroupFactory(
-      CheckpointReader source, int stageIndex) {
+  private static IntFunction<DetachedKeyGroup> createKeyGroupFactory(
+      CheckpointReader source, JobStages job, int stageIndex) {
     for (StageSchema stored :
         JobSchema.fromBytes(source.getManifest().getJob().getSchema().toByteArray()).stages()) {
-      if (stored.name().equals(stageNames.get(stageIndex))) {
-        return dataflow.planRestore(stageIndex, stored);
+      if (stored.name().equals(job.getCode().graph().stages().get(stageIndex).name())) {
+        return job.planRestore(stageIndex, stored);
       }
     }
-    return keyGroup -> dataflow.createDetachedKeyGroup(stageIndex, keyGroup);
+    return keyGroup -> job.createDetachedKeyGroup(stageIndex, keyGroup);
   }
 
   private void finishBatch(
@@ -303,7 +319,8 @@ public final class KeyGroupLoader {
           new CheckpointId(source.getManifest().getCheckpointId()), result.exceptionNow());
     }
     runningBatchCount--;
-    if (source.getManifest().getCheckpointId() != checkpoint.getCheckpointId()) {
+    if (source.getManifest().getCheckpointId() != checkpoint.getCheckpointId()
+        || !stages.contains(stage)) {
       freeKeyGroups(results);
       results = List.of();
     }

@@ -2,18 +2,18 @@ package io.keyflow.worker.serving;
 
 import io.keyflow.api.graph.JobGraph;
 import io.keyflow.operators.call.HeapExhaustion;
-import io.keyflow.operators.view.KeyHeldException;
 import io.keyflow.operators.view.ViewPrefetcher;
 import io.keyflow.operators.view.ViewReader;
 import io.keyflow.query.backend.BackendReader;
 import io.keyflow.query.backend.ReadResult;
 import io.keyflow.query.backend.ReadSizeExceededException;
-import io.keyflow.worker.dataflow.Dataflow;
 import io.keyflow.worker.serving.ServingState.Ownership;
 import io.keyflow.worker.shuffle.TaskPartitioner;
 import java.lang.invoke.VarHandle;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.OptionalInt;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Reads a view in the order of invariant L4: the serving attempt, the value, then the lease and the
@@ -23,7 +23,8 @@ import java.util.List;
  * <p>Thread ownership: one query thread.
  */
 final class LeasedStateReader implements BackendReader {
-  private record ViewRoute(int stageIndex, int indexInStage, List<ViewReader> readersByTask) {
+  private record ViewRoute(
+      ServedJob.Views views, int stageIndex, int indexInStage, List<ViewReader> readersByTask) {
     ViewReader getReader(int keyGroup) {
       return readersByTask.get(getTaskIndex(keyGroup));
     }
@@ -36,23 +37,26 @@ final class LeasedStateReader implements BackendReader {
   /** An unchanged key that is staler than this waits for the catch-up, as all others do (R4). */
   private static final long MAX_UNCHANGED_LAG_MILLIS = 1000;
 
-  private final ServingState serving;
-  private final Dataflow dataflow;
-  private final ViewPrefetcher prefetcher = new ViewPrefetcher();
-  private final List<ViewRoute> routesByView = new ArrayList<>();
+  /** This reader's access to one job. */
+  private record JobRoutes(
+      ServedJob.Views views, List<ViewRoute> routesByView, ViewPrefetcher prefetcher) {}
 
-  LeasedStateReader(JobGraph graph, Dataflow dataflow, ServingState serving) {
+  private final ServingState serving;
+  private final ServedJob job;
+  private final Thread thread = Thread.currentThread();
+  private volatile @Nullable JobRoutes routes;
+  private @Nullable List<String> selectedViewNames;
+  private OptionalInt sizeLimitBytes = OptionalInt.empty();
+
+  LeasedStateReader(ServedJob job, ServingState serving) {
     this.serving = serving;
-    this.dataflow = dataflow;
-    for (int stageIndex = 0; stageIndex < graph.stages().size(); stageIndex++) {
-      List<ViewReader> readers = new ArrayList<>();
-      for (int taskIndex = 0; taskIndex < dataflow.getKeyedTaskCount(); taskIndex++) {
-        readers.add(dataflow.createViewReader(stageIndex, taskIndex));
-      }
-      for (int index = 0; index < graph.stages().get(stageIndex).views().size(); index++) {
-        routesByView.add(new ViewRoute(stageIndex, index, readers));
-      }
-    }
+    this.job = job;
+    job.addReader(this);
+  }
+
+  @Override
+  public void selectViews(List<String> viewNames) {
+    selectedViewNames = viewNames;
   }
 
   @Override
@@ -63,8 +67,9 @@ final class LeasedStateReader implements BackendReader {
   @Override
   public boolean readPage(
       int viewIndex, int keyGroup, byte[] key, int keyLength, long cursor, ReadResult result) {
+    ViewRoute route = findRoute(viewIndex);
     boolean answered =
-        readIfOwner(routesByView.get(viewIndex), keyGroup, key, keyLength, cursor, result);
+        route != null && readIfOwner(route, keyGroup, key, keyLength, cursor, result);
     serving.countQuery(answered);
     return answered;
   }
@@ -77,8 +82,9 @@ final class LeasedStateReader implements BackendReader {
   @Override
   public KeyWait getKeyWait(int viewIndex, int keyGroup, byte[] key, int keyLength) {
     Ownership ownership = serving.getOwnership();
-    ViewRoute route = routesByView.get(viewIndex);
-    if (!serving.isStillServing(ownership.attempt(), keyGroup)
+    ViewRoute route = findRoute(viewIndex);
+    if (route == null
+        || !serving.isStillServing(ownership.attempt(), keyGroup)
         || !hasRolledBack(ownership, route, keyGroup)) {
       return KeyWait.KEY_GROUP;
     }
@@ -87,30 +93,92 @@ final class LeasedStateReader implements BackendReader {
 
   @Override
   public Runnable watchKey(int viewIndex, int keyGroup, byte[] key, Runnable listener) {
-    return routesByView.get(viewIndex).getReader(keyGroup).watchKey(keyGroup, key, listener);
+    ViewRoute route = findRoute(viewIndex);
+    return route == null ? () -> {} : route.getReader(keyGroup).watchKey(keyGroup, key, listener);
   }
 
   @Override
   public boolean isWaitingForWriter() {
-    return routesByView.stream()
-        .flatMap(route -> route.readersByTask.stream())
-        .anyMatch(ViewReader::isWaitingForWriter);
+    JobRoutes present = routes;
+    return present != null
+        && present.routesByView.stream()
+            .flatMap(route -> route.readersByTask.stream())
+            .anyMatch(ViewReader::isWaitingForWriter);
   }
 
   @Override
   public void setSizeLimit(int maxBytes) {
-    routesByView.forEach(
-        route -> route.readersByTask.forEach(reader -> reader.setSizeLimit(maxBytes)));
+    sizeLimitBytes = OptionalInt.of(maxBytes);
+    routes = null;
   }
 
   @Override
   public void addPrefetchKey(int viewIndex, int keyGroup, byte[] key, int keyLength) {
-    prefetcher.addKey(routesByView.get(viewIndex).getReader(keyGroup), keyGroup, key, keyLength);
+    JobRoutes present = findRoutes();
+    if (present != null) {
+      present.prefetcher.addKey(
+          present.routesByView.get(viewIndex).getReader(keyGroup), keyGroup, key, keyLength);
+    }
   }
 
   @Override
   public void prefetchKeys() {
-    prefetcher.prefetchKeys();
+    JobRoutes present = routes;
+    if (present != null) {
+      present.prefetcher.prefetchKeys();
+    }
+  }
+
+  /** Any thread may call this. */
+  void releaseJob() {
+    routes = null;
+    thread.setContextClassLoader(ClassLoader.getSystemClassLoader());
+  }
+
+  private @Nullable ViewRoute findRoute(int viewIndex) {
+    JobRoutes present = findRoutes();
+    return present == null ? null : present.routesByView.get(viewIndex);
+  }
+
+  /** Returns null if the caller's view indexes are those of a deposed job. */
+  @SuppressWarnings("ReferenceEquality")
+  private @Nullable JobRoutes findRoutes() {
+    ServedJob.Views views = job.getViews();
+    if (selectedViewNames != null && selectedViewNames != views.names()) {
+      return null;
+    }
+    JobRoutes present = routes;
+    if (present == null || present.views != views) {
+      present = createRoutes(views);
+      routes = present;
+      thread.setContextClassLoader(views.stages().getCode().classLoader());
+    }
+    return present;
+  }
+
+  private JobRoutes createRoutes(ServedJob.Views views) {
+    JobGraph graph = views.stages().getCode().graph();
+    List<ViewRoute> routesByView = new ArrayList<>();
+    for (int stageIndex = 0; stageIndex < graph.stages().size(); stageIndex++) {
+      List<ViewReader> readers = new ArrayList<>();
+      for (int taskIndex = 0; taskIndex < views.stages().getKeyedTaskCount(); taskIndex++) {
+        readers.add(views.stages().createViewReader(stageIndex, taskIndex));
+        sizeLimitBytes.ifPresent(readers.getLast()::setSizeLimit);
+      }
+      for (int index = 0; index < graph.stages().get(stageIndex).views().size(); index++) {
+        routesByView.add(new ViewRoute(views, stageIndex, index, readers));
+      }
+    }
+    return new JobRoutes(views, routesByView, new ViewPrefetcher());
+  }
+
+  /**
+   * The job changes only between attempts, but may have done so before the caller saw the attempt.
+   */
+  @SuppressWarnings("ReferenceEquality")
+  private boolean isStillServing(ViewRoute route, Ownership ownership, int keyGroup) {
+    VarHandle.acquireFence(); // Orders the reads of the value before the check.
+    return serving.isStillServing(ownership.attempt(), keyGroup) && job.getViews() == route.views;
   }
 
   private boolean readIfOwner(
@@ -126,7 +194,7 @@ final class LeasedStateReader implements BackendReader {
     // Read before the value, which therefore reflects at least this input (Q3).
     long readUpToNanos =
         ownership.isCaughtUp()
-            ? dataflow.getReadUpToNanos(route.stageIndex, route.getTaskIndex(keyGroup))
+            ? route.views.stages().getReadUpToNanos(route.stageIndex, route.getTaskIndex(keyGroup))
             : getUnchangedReadUpToNanos(route, keyGroup);
     ViewReader.Result outcome;
     try {
@@ -134,12 +202,12 @@ final class LeasedStateReader implements BackendReader {
     } catch (OutOfMemoryError e) {
       HeapExhaustion.haltIfPermanent(e);
       throw e;
-    } catch (KeyHeldException e) {
-      VarHandle.acquireFence();
-      if (serving.isStillServing(ownership.attempt(), keyGroup)) {
+    } catch (RuntimeException | LinkageError e) {
+      if (isStillServing(route, ownership, keyGroup)) {
         throw e;
       }
-      return false; // A deposed owner does not know whether the key is still held.
+      return false; // A deposed owner or job does not know whether the key is held or the view
+      // fails.
     }
     switch (outcome) {
       case FOUND ->
@@ -158,13 +226,14 @@ final class LeasedStateReader implements BackendReader {
       }
     }
     result.setTableLookup(reader.hasTableLookup());
-    VarHandle.acquireFence(); // Orders the reads of the value before the check.
-    return serving.isStillServing(ownership.attempt(), keyGroup);
+    return isStillServing(route, ownership, keyGroup);
   }
 
   private boolean hasRolledBack(Ownership ownership, ViewRoute route, int keyGroup) {
-    return dataflow.hasRolledBack(
-        route.stageIndex, route.getTaskIndex(keyGroup), ownership.attempt());
+    return route
+        .views
+        .stages()
+        .hasRolledBack(route.stageIndex, route.getTaskIndex(keyGroup), ownership.attempt());
   }
 
   private boolean isUnchangedAndFresh(ViewRoute route, int keyGroup, byte[] key, int keyLength) {
@@ -176,7 +245,7 @@ final class LeasedStateReader implements BackendReader {
   private long getUnchangedReadUpToNanos(ViewRoute route, int keyGroup) {
     int taskIndex = route.getTaskIndex(keyGroup);
     return Math.max(
-        dataflow.getUnchangedReadUpToNanos(route.stageIndex, taskIndex),
-        dataflow.getReadUpToNanos(route.stageIndex, taskIndex));
+        route.views.stages().getUnchangedReadUpToNanos(route.stageIndex, taskIndex),
+        route.views.stages().getReadUpToNanos(route.stageIndex, taskIndex));
   }
 }

@@ -109,6 +109,10 @@ public final class ServingState {
     return arrivingKeyGroups.get(keyGroup) || (recoveringKeyGroups.get(keyGroup) && !isReady());
   }
 
+  void notifyStatusChanged() {
+    statusListener.run();
+  }
+
   /** Extends the lease; see {@link OwnershipLease#applyGrant}. */
   public void applyLeaseGrant(LeaseGrant grant) {
     boolean wasAnswering = isAnswering();

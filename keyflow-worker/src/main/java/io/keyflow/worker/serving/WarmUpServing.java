@@ -1,6 +1,5 @@
 package io.keyflow.worker.serving;
 
-import io.keyflow.api.graph.JobGraph;
 import io.keyflow.protocol.control.LeaseGrant;
 import io.keyflow.query.backend.QueryBackend;
 import io.keyflow.routing.KeyGroups;
@@ -30,8 +29,7 @@ public final class WarmUpServing {
   private volatile List<String> keySamples = List.of();
 
   /** The backend is ready for {@code duration}, or until {@link #stopServing}. */
-  public WarmUpServing(
-      Clock clock, JobGraph graph, Dataflow dataflow, LocationTable table, Duration duration) {
+  public WarmUpServing(Clock clock, Dataflow dataflow, LocationTable table, Duration duration) {
     this.dataflow = dataflow;
     var lease = new OwnershipLease(clock);
     lease.applyGrant(
@@ -46,7 +44,7 @@ public final class WarmUpServing {
     serving.setLocationTable(ATTEMPT, table);
     serving.recordLeaderContact();
     serving.startServing(ATTEMPT, keyGroups);
-    backend = new WorkerQueryBackend(graph, dataflow, serving, null, () -> null);
+    backend = new WorkerQueryBackend(dataflow.getJob(), serving, null, () -> null);
   }
 
   public QueryBackend getBackend() {

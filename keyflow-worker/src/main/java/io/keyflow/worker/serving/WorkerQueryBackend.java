@@ -9,15 +9,14 @@ import io.keyflow.query.backend.WitnessedLease;
 import io.keyflow.routing.CoordinatorAddresses;
 import io.keyflow.routing.Endpoint;
 import io.keyflow.routing.LocationTable;
-import io.keyflow.worker.dataflow.Dataflow;
+import io.keyflow.worker.dataflow.JobStages;
 import java.util.List;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Presents a worker's {@link ServingState} and keyed state to its query server. Thread-safe. */
 public final class WorkerQueryBackend implements QueryBackend {
-  private final JobGraph graph;
-  private final Dataflow dataflow;
+  private final ServedJob job;
   private final ServingState serving;
   private final @Nullable WitnessedLease witnessedLease;
   private final Supplier<@Nullable CoordinatorAddresses> coordinators;
@@ -25,14 +24,12 @@ public final class WorkerQueryBackend implements QueryBackend {
   private volatile boolean hasBeenRestartSafe;
 
   public WorkerQueryBackend(
-      JobGraph graph,
-      Dataflow dataflow,
+      JobStages initialJob,
       ServingState serving,
       @Nullable WitnessedLease witnessedLease,
       Supplier<@Nullable CoordinatorAddresses> coordinators) {
     this.coordinators = coordinators;
-    this.graph = graph;
-    this.dataflow = dataflow;
+    job = new ServedJob(initialJob);
     this.serving = serving;
     this.witnessedLease = witnessedLease;
   }
@@ -82,6 +79,12 @@ public final class WorkerQueryBackend implements QueryBackend {
     return coordinators.get();
   }
 
+  /** Changes the views. The worker must have stopped serving the previous job's attempts (J1). */
+  public void setJob(JobStages next) {
+    job.setJob(next);
+    serving.notifyStatusChanged();
+  }
+
   /** Records that the job has had its backups since this worker became an owner. */
   public void recordRestartSafe() {
     hasBeenRestartSafe = true;
@@ -107,7 +110,7 @@ public final class WorkerQueryBackend implements QueryBackend {
 
   @Override
   public List<String> getViewNames() {
-    return graph.getViewNames();
+    return job.getViews().names();
   }
 
   @Override
@@ -135,6 +138,6 @@ public final class WorkerQueryBackend implements QueryBackend {
 
   @Override
   public BackendReader createReader() {
-    return new LeasedStateReader(graph, dataflow, serving);
+    return new LeasedStateReader(job, serving);
   }
 }

@@ -62,20 +62,17 @@ public final class Exchange {
   private List<ChannelWriter> taskInputs = List.of();
   private boolean hasReceived;
 
-  /** Starts to accept connections from other workers on {@code port}. */
-  public Exchange(
+  /** {@code transport} must carry nothing else. */
+  private Exchange(
       NodeEnvironment environment,
+      Transport transport,
       ShuffleConfig config,
       TableSynchronizer tables,
-      long incarnation,
-      int port) {
+      long incarnation) {
     this.tables = tables;
     this.config = config;
     this.clock = environment.getClock();
-    transport =
-        environment.getProcessorCount() <= MAX_SHARING_PROCESSOR_COUNT
-            ? environment.createSharedTransport("shuffle")
-            : environment.createTransport("shuffle");
+    this.transport = transport;
     scheduler = transport.getScheduler();
     DistributionSummary sentMessageBytes =
         DistributionSummary.builder("keyflow.shuffle.sent")
@@ -93,7 +90,33 @@ public final class Exchange {
               hasReceived = true;
               wakeUp();
             });
-    connections.startListening(port);
+  }
+
+  /** Creates the exchange that accepts connections from other workers on {@code port}. */
+  public static Exchange startExchange(
+      NodeEnvironment environment,
+      ShuffleConfig config,
+      TableSynchronizer tables,
+      long incarnation,
+      int port) {
+    Transport transport =
+        environment.getProcessorCount() <= MAX_SHARING_PROCESSOR_COUNT
+            ? environment.createSharedTransport("shuffle")
+            : environment.createTransport("shuffle");
+    var exchange = new Exchange(environment, transport, config, tables, incarnation);
+    exchange.connections.startListening(port);
+    return exchange;
+  }
+
+  /** Creates an exchange for epochs whose only member is this worker. */
+  public static Exchange createLocalExchange(
+      NodeEnvironment environment, ShuffleConfig config, long incarnation) {
+    return new Exchange(
+        environment,
+        environment.createTransport("local-shuffle"),
+        config,
+        TableSynchronizer.NONE,
+        incarnation);
   }
 
   /** Returns channels to which the caller adds every stage before {@link #startEpoch}. */

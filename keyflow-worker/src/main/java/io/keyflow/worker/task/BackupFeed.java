@@ -21,6 +21,30 @@ public interface BackupFeed {
       BitSet adoptedKeyGroups,
       StateSnapshot changes) {}
 
+  /** For a run whose state no other worker gets. */
+  BackupFeed NONE =
+      new BackupFeed() {
+        @Override
+        public boolean hasBackups() {
+          return false;
+        }
+
+        @Override
+        public boolean isInHandoff() {
+          return false;
+        }
+
+        @Override
+        public BitSet getUnseededKeyGroups(int stageIndex) {
+          return new BitSet();
+        }
+
+        @Override
+        public void sendChanges(TaskChanges changes) {
+          changes.changes().close();
+        }
+      };
+
   boolean hasBackups();
 
   /** Returns whether a handoff waits for this worker's seeds. */

@@ -5,6 +5,7 @@ import io.keyflow.runtime.Tasklet;
 import io.keyflow.worker.table.ReferenceTables;
 import java.time.Duration;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Applies {@code worker.function-timeout} to the calls of a worker's tasks and tables.
@@ -18,6 +19,7 @@ public final class CallSupervisor implements Tasklet {
   private final ReferenceTables tables;
   private final NodeEnvironment environment;
   private final Duration callTimeout;
+  private volatile @Nullable Handle handle;
 
   public CallSupervisor(
       List<MailboxTask> tasks,
@@ -30,9 +32,15 @@ public final class CallSupervisor implements Tasklet {
     this.callTimeout = callTimeout;
   }
 
+  /** The thread ends once all tasks are stopped. */
+  public void startThread() {
+    handle = environment.startTasklet("call-supervisor", this);
+  }
+
   @Override
   public long runStep() {
-    if (tasks.stream().allMatch(MailboxTask::isStopped)) {
+    if (handle != null && tasks.stream().allMatch(MailboxTask::isStopped)) {
+      handle.stop();
       return WAIT_FOR_WAKE_UP;
     }
     environment.superviseSharedThread();

@@ -9,8 +9,10 @@ import io.keyflow.runtime.NodeEnvironment;
 import io.keyflow.runtime.Tasklet;
 import java.time.Duration;
 import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -31,6 +33,7 @@ public abstract class MailboxTask implements Tasklet {
   private volatile @Nullable Handle handle;
   private volatile CallGuard callGuard = new CallGuard();
   private volatile boolean isStopped;
+  private volatile @Nullable CompletableFuture<?> awaitedResult;
   private volatile long inputSuspectedNanos;
   private volatile long busySinceNanos = NOT_BUSY;
   private volatile long probePostedNanos = NOT_BUSY;
@@ -44,6 +47,11 @@ public abstract class MailboxTask implements Tasklet {
     isStopped = true;
     requireNonNull(handle).stop();
     interruptWait();
+  }
+
+  /** Like {@link #stopThread}, after the earlier commands. Until then, calls stay supervised. */
+  public final void stopAfterCommands() {
+    postCommand(this::stopThread);
   }
 
   /** Ends a wait for input or credit. Any thread may call it. */
@@ -79,8 +87,11 @@ public abstract class MailboxTask implements Tasklet {
   public final long runStep() {
     boolean couldShareThread = canShareThread();
     Runnable command;
-    while ((command = commands.poll()) != null) {
+    while (!isStopped && !isAwaitingResult() && (command = commands.poll()) != null) {
       command.run();
+    }
+    if (isStopped || awaitedResult != null) {
+      return WAIT_FOR_WAKE_UP;
     }
     if (couldShareThread && !canShareThread()) {
       return RUN_AGAIN;
@@ -107,6 +118,25 @@ public abstract class MailboxTask implements Tasklet {
     interruptWait();
   }
 
+  /** Posts a command that waits for {@code result}. The task does nothing else meanwhile. */
+  protected final <T> void postCommand(CompletableFuture<T> result, Consumer<T> command) {
+    commands.add(() -> awaitedResult = result);
+    postCommand(() -> command.accept(result.join()));
+    var _ = result.thenRun(this::wakeUp);
+  }
+
+  private boolean isAwaitingResult() {
+    CompletableFuture<?> result = awaitedResult;
+    if (result == null) {
+      return false;
+    }
+    if (result.isDone()) {
+      awaitedResult = null;
+      return false;
+    }
+    return true;
+  }
+
   /** Counts the rest of this step in {@link #getStallNanos}. */
   public final void markBusy(long nowNanos) {
     busySinceNanos = nowNanos;
@@ -128,7 +158,7 @@ public abstract class MailboxTask implements Tasklet {
 
   /** Replaces the task's thread if its call is abandoned. Called by the {@link CallSupervisor}. */
   public synchronized void superviseCalls(long nowNanos, Duration callTimeout) {
-    if (isInputSuspected(callTimeout)) {
+    if (isInputSuspected(callTimeout) || awaitedResult != null) {
       inputSuspectedNanos = nowNanos;
     }
     if (!isStopped && callGuard.supervise(nowNanos, CallSupervisor.INTERVAL, callTimeout)) {

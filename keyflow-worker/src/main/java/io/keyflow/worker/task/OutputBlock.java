@@ -3,7 +3,7 @@ package io.keyflow.worker.task;
 /**
  * Consecutive output records of one task for one sink.
  *
- * @param sinkIndex an index in the job graph's sinks, or {@link #REJECTED_RECORDS}
+ * @param sinkIndex an index in the sinks of the job that wrote it, or {@link #REJECTED_RECORDS}
  * @param records in the encoding of {@code OutputRecords}; never modified
  */
 @SuppressWarnings("ArrayRecordComponent") // Shared without a copy; blocks are never compared.

@@ -2,5 +2,10 @@ package io.keyflow.worker.task;
 
 import io.keyflow.protocol.id.CheckpointId;
 
-/** A block of output with the first checkpoint that contains it (M3). */
-public record TaggedOutput(CheckpointId checkpointId, OutputBlock block) {}
+/**
+ * A block of output with the first checkpoint that contains it (M3).
+ *
+ * @param sink the name under which the block is stored. The output can outlive the job that wrote
+ *     it
+ */
+public record TaggedOutput(CheckpointId checkpointId, String sink, OutputBlock block) {}

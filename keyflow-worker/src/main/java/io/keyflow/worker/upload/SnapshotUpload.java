@@ -1,12 +1,10 @@
 package io.keyflow.worker.upload;
 
 import io.keyflow.api.connector.ObjectUpload;
-import io.keyflow.api.graph.JobGraph;
 import io.keyflow.checkpoint.BlockContent;
 import io.keyflow.checkpoint.BlockEntry;
 import io.keyflow.checkpoint.CheckpointObjectWriter;
 import io.keyflow.checkpoint.ObjectPart;
-import io.keyflow.checkpoint.OutputRecords;
 import io.keyflow.protocol.manifest.CheckpointObject;
 import io.keyflow.state.SnapshotBlock;
 import io.keyflow.worker.dataflow.WorkerSnapshot;
@@ -80,10 +78,10 @@ final class SnapshotUpload {
   }
 
   /** Returns whether the upload is finished. Closes the snapshot then, and on a failure. */
-  boolean writeNextBlocks(ObjectOpener opener, JobGraph graph) throws IOException {
+  boolean writeNextBlocks(ObjectOpener opener) throws IOException {
     boolean hasMoreBlocks = false;
     try {
-      hasMoreBlocks = writeStep(opener, graph);
+      hasMoreBlocks = writeStep(opener);
       return !hasMoreBlocks;
     } finally {
       if (!hasMoreBlocks) {
@@ -104,11 +102,11 @@ final class SnapshotUpload {
     return object;
   }
 
-  private boolean writeStep(ObjectOpener opener, JobGraph graph) throws IOException {
+  private boolean writeStep(ObjectOpener opener) throws IOException {
     checkNotCancelled();
     if (writer == null) {
-      listStateBlocks(graph);
-      List<SinkBlock> sinkBlocks = listOutputBlocks(graph);
+      listStateBlocks();
+      List<SinkBlock> sinkBlocks = listOutputBlocks();
       listCopiedBlocks(sinkBlocks);
       // Adjacent blocks of a sink share one ranged read. The sort is stable.
       sinkBlocks.sort(
@@ -135,9 +133,9 @@ final class SnapshotUpload {
     return false;
   }
 
-  private void listStateBlocks(JobGraph graph) {
+  private void listStateBlocks() {
     for (int stageIndex = 0; stageIndex < snapshot.stages().size(); stageIndex++) {
-      String stage = graph.stages().get(stageIndex).name();
+      String stage = snapshot.stageNames().get(stageIndex);
       List<SnapshotBlock> stageBlocks =
           snapshot.stages().get(stageIndex).stream()
               .flatMap(task -> task.getBlocks().stream())
@@ -174,14 +172,11 @@ final class SnapshotUpload {
     }
   }
 
-  private List<SinkBlock> listOutputBlocks(JobGraph graph) {
+  private List<SinkBlock> listOutputBlocks() {
     List<SinkBlock> sinkBlocks = new ArrayList<>();
     for (TaggedOutput output : snapshot.outputs()) {
       OutputBlock block = output.block();
-      String sink =
-          block.hasRejectedRecords()
-              ? OutputRecords.REJECTED_SINK
-              : graph.sinks().get(block.sinkIndex()).name();
+      String sink = output.sink();
       BlockWriter blockWriter =
           objectWriter ->
               objectWriter.writeOutputBlock(

@@ -3,7 +3,6 @@ package io.keyflow.worker.upload;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import io.keyflow.api.connector.CheckpointStore;
-import io.keyflow.api.graph.JobGraph;
 import io.keyflow.checkpoint.ObjectPart;
 import io.keyflow.protocol.backup.LogPart;
 import io.keyflow.protocol.control.CheckpointAcknowledgement;
@@ -19,6 +18,7 @@ import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.Timer;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -48,8 +48,8 @@ public final class SnapshotUploader {
   private final NodeEnvironment environment;
   private final Scheduler controlExecutor;
   private final CheckpointStore store;
-  private final JobGraph graph;
-  private final List<BlockOrder> blockOrders;
+
+  private final Map<String, BlockOrder> blockOrdersByStage = new HashMap<>();
   private final LongSupplier stateBytes;
   private final Consumer<WorkerMessage> leader;
   private final boolean isCompaction;
@@ -70,7 +70,6 @@ public final class SnapshotUploader {
       NodeEnvironment environment,
       Scheduler controlExecutor,
       CheckpointStore store,
-      JobGraph graph,
       LongSupplier stateBytes,
       Consumer<WorkerMessage> leader,
       boolean isCompaction) {
@@ -78,8 +77,7 @@ public final class SnapshotUploader {
     this.environment = environment;
     this.controlExecutor = controlExecutor;
     this.store = store;
-    this.graph = graph;
-    blockOrders = createBlockOrders(graph);
+
     this.stateBytes = stateBytes;
     this.leader = leader;
     MeterRegistry meters = environment.getMeterRegistry();
@@ -104,13 +102,18 @@ public final class SnapshotUploader {
    */
   public void uploadSnapshot(
       WorkerSnapshot snapshot, String objectName, Duration delay, Duration spread) {
-    queueUpload(new SnapshotUpload(snapshot, List.of(), objectName, blockOrders), delay, spread);
+    queueUpload(
+        new SnapshotUpload(snapshot, List.of(), objectName, selectBlockOrders(snapshot)),
+        delay,
+        spread);
   }
 
   /** Like {@link #uploadSnapshot}, at once and with the blocks of other workers. */
   void uploadEntry(WorkerSnapshot entry, List<ObjectPart> parts, String objectName) {
     queueUpload(
-        new SnapshotUpload(entry, parts, objectName, blockOrders), Duration.ZERO, Duration.ZERO);
+        new SnapshotUpload(entry, parts, objectName, selectBlockOrders(entry)),
+        Duration.ZERO,
+        Duration.ZERO);
   }
 
   /** Takes ownership of {@code entry}, and passes it to {@code receiver} as an object in memory. */
@@ -118,11 +121,16 @@ public final class SnapshotUploader {
     environment.callBlocking(
         () -> {
           // The orders of this uploader can be in use by an upload that hangs.
-          var upload = new SnapshotUpload(entry, List.of(), objectName, createBlockOrders(graph));
+          var upload =
+              new SnapshotUpload(
+                  entry,
+                  List.of(),
+                  objectName,
+                  entry.stageNames().stream().map(_ -> new BlockOrder()).toList());
           var buffer = new ObjectPart.Buffer();
           boolean isFinished = false;
           while (!isFinished) {
-            isFinished = upload.writeNextBlocks(_ -> buffer, graph);
+            isFinished = upload.writeNextBlocks(_ -> buffer);
           }
           LogPart.Builder part = LogPart.newBuilder().setCheckpointId(entry.checkpointId().value());
           upload.getObject().ifPresent(part::setObject);
@@ -133,8 +141,11 @@ public final class SnapshotUploader {
         failure -> declineCheckpoint(entry, failure));
   }
 
-  private static List<BlockOrder> createBlockOrders(JobGraph graph) {
-    return graph.stages().stream().map(_ -> new BlockOrder()).toList();
+  private List<BlockOrder> selectBlockOrders(WorkerSnapshot snapshot) {
+    blockOrdersByStage.keySet().retainAll(snapshot.stageNames());
+    return snapshot.stageNames().stream()
+        .map(stage -> blockOrdersByStage.computeIfAbsent(stage, _ -> new BlockOrder()))
+        .toList();
   }
 
   private void queueUpload(SnapshotUpload upload, Duration delay, Duration spread) {
@@ -184,7 +195,7 @@ public final class SnapshotUploader {
     delayedStep =
         () ->
             environment.callBlocking(
-                () -> upload.writeNextBlocks(store::createObject, graph),
+                () -> upload.writeNextBlocks(store::createObject),
                 controlExecutor,
                 isFinished -> {
                   if (isFinished) {

@@ -12,7 +12,9 @@ import io.keyflow.protocol.id.AttemptId;
 import io.keyflow.protocol.id.CheckpointId;
 import io.keyflow.runtime.transport.ConnectionHandler;
 import io.keyflow.state.SnapshotBlock;
+import io.keyflow.state.StateLayout;
 import io.keyflow.state.StateSnapshot;
+import io.keyflow.state.store.StoreFactory;
 import io.keyflow.testsupport.runtime.EventQueue;
 import io.keyflow.testsupport.runtime.SimulatedNetwork;
 import io.keyflow.testsupport.runtime.SimulatedProcess;
@@ -33,7 +35,17 @@ class BackupSenderTest {
   private final SimulatedNetwork network = new SimulatedNetwork(events);
   private final SimulatedProcess owner = new SimulatedProcess(events, network, "owner");
   private final BackupSender sender =
-      new BackupSender(owner.createTransport("transfer"), owner.getEventLog(), 1, 1);
+      new BackupSender(
+          owner.createTransport("transfer"),
+          owner.getEventLog(),
+          1,
+          new BackupStages(
+              "job",
+              List.of(
+                  new BackupStages.Stage(
+                      "stage",
+                      new StoreFactory(new StateLayout(List.of(), StateLayout.NO_TTL), 0)
+                          .createCopyLoader()))));
   private final List<Long> acknowledgedIds = new ArrayList<>();
 
   /** M9. A holder behind a slow link is never silent. */

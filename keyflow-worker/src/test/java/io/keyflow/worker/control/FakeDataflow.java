@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.keyflow.api.connector.CheckpointStore;
+import io.keyflow.api.evolution.JobSchema;
 import io.keyflow.api.evolution.StageSchema;
 import io.keyflow.operators.view.ViewReader;
 import io.keyflow.protocol.backup.LogPart;
@@ -27,7 +28,10 @@ import io.keyflow.worker.dataflow.CatchUpSample;
 import io.keyflow.worker.dataflow.Dataflow;
 import io.keyflow.worker.dataflow.DataflowPlan;
 import io.keyflow.worker.dataflow.Handoff;
+import io.keyflow.worker.dataflow.JobPreparation;
+import io.keyflow.worker.dataflow.JobStages;
 import io.keyflow.worker.shuffle.SavePlan;
+import io.keyflow.worker.task.WorkerJob;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
@@ -41,7 +45,8 @@ import java.util.function.Consumer;
 import java.util.function.IntFunction;
 
 /** Records the control plane's calls. A key group's state is the concatenation of its blocks. */
-final class FakeDataflow implements Dataflow {
+final class FakeDataflow implements Dataflow, JobStages {
+  WorkerJob code;
   final List<DataflowPlan> plans = new ArrayList<>();
   final Map<Integer, String> adoptedStates = new TreeMap<>();
   boolean isWarmingUp;
@@ -219,6 +224,27 @@ final class FakeDataflow implements Dataflow {
   @Override
   public void updateResubmissions(
       AttemptId attempt, List<Resubmission> resubmissions, CheckpointStore store) {}
+
+  @Override
+  public JobStages getJob() {
+    return this;
+  }
+
+  @Override
+  public WorkerJob getCode() {
+    return code;
+  }
+
+  @Override
+  public JobPreparation prepareJob(WorkerJob job, JobSchema schema, JobPreparation.Plan plan) {
+    throw new UnsupportedOperationException("The simulation tests deployments");
+  }
+
+  @Override
+  public void discardPreparedJob() {}
+
+  @Override
+  public void changeStandbyJob(AttemptId attempt) {}
 
   @Override
   public int getKeyedTaskCount() {

@@ -34,6 +34,7 @@ import io.keyflow.testsupport.runtime.SimulatedNetwork;
 import io.keyflow.testsupport.runtime.SimulatedProcess;
 import io.keyflow.worker.dataflow.DataflowListener;
 import io.keyflow.worker.task.SourceConfig;
+import io.keyflow.worker.task.WorkerJob;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -98,12 +99,13 @@ final class WorkerFixture {
             List.of(view),
             null,
             List.of());
+    dataflow.code =
+        new WorkerJob(new JobGraph(List.of(), List.of(stage), List.of()), "fingerprint", Map.of());
     controller =
         new WorkerController(
             environment,
             settings,
-            new JobGraph(List.of(), List.of(stage), List.of()),
-            Map.of(),
+            _ -> dataflow.code,
             store,
             deadIncarnations::contains,
             (_, dataflowListener) -> {

@@ -137,7 +137,6 @@ class WorkerRestoreTest {
             worker.environment.createScheduler("restore"),
             worker.store,
             worker.dataflow,
-            List.of("stage"),
             4);
     worker.startServing(1);
     loader.startAttempt(new AttemptId(1), createReference(1), createKeyGroups(1), memberCount);

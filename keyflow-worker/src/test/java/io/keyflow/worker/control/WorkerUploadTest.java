@@ -173,10 +173,13 @@ class WorkerUploadTest {
                 new CheckpointId(checkpointId),
                 SavePlan.ofSnapshot(CheckpointId.INITIAL),
                 new BitSet(),
+                List.of("stage"),
                 List.of(List.of(state)),
                 List.of(),
                 InputPosition.getDefaultInstance(),
-                List.of(new TaggedOutput(new CheckpointId(checkpointId), rejected)),
+                List.of(
+                    new TaggedOutput(
+                        new CheckpointId(checkpointId), OutputRecords.REJECTED_SINK, rejected)),
                 0,
                 0));
   }

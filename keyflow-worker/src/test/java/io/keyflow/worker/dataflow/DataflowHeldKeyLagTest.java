@@ -65,7 +65,7 @@ class DataflowHeldKeyLagTest {
     TestWorker worker = cluster.members.getFirst();
     long nowNanos = worker.environment.getClock().getElapsedNanos();
     for (int taskIndex = 0; taskIndex < TestWorker.TASK_COUNT; taskIndex++) {
-      long readUpToNanos = worker.dataflow.getReadUpToNanos(1, taskIndex);
+      long readUpToNanos = worker.dataflow.getJob().getReadUpToNanos(1, taskIndex);
       assertThat(readUpToNanos).isNotEqualTo(Progress.UNKNOWN_TIME);
       assertThat(Progress.computeLagMillis(readUpToNanos, nowNanos))
           .isBetween(20_000L, hasSnapshotTimes ? 60_000L : Long.MAX_VALUE);
@@ -153,7 +153,7 @@ class DataflowHeldKeyLagTest {
     for (TestWorker worker : cluster.members) {
       long nowNanos = worker.environment.getClock().getElapsedNanos();
       for (int taskIndex = 0; taskIndex < TestWorker.TASK_COUNT; taskIndex++) {
-        long readUpToNanos = worker.dataflow.getReadUpToNanos(stageIndex, taskIndex);
+        long readUpToNanos = worker.dataflow.getJob().getReadUpToNanos(stageIndex, taskIndex);
         assertThat(readUpToNanos).isNotEqualTo(Progress.UNKNOWN_TIME);
         maxLagMillis = Math.max(maxLagMillis, Progress.computeLagMillis(readUpToNanos, nowNanos));
       }

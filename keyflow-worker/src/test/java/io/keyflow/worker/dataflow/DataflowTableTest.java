@@ -389,8 +389,13 @@ class DataflowTableTest {
     int keyGroup = KeyGroups.getKeyGroup(key);
     byte[] keyBytes = key.getBytes(UTF_8);
     ViewReader reader =
-        worker.dataflow.createViewReader(
-            0, TaskPartitioner.getTaskIndex(keyGroup, worker.dataflow.getKeyedTaskCount()));
+        worker
+            .dataflow
+            .getJob()
+            .createViewReader(
+                0,
+                TaskPartitioner.getTaskIndex(
+                    keyGroup, worker.dataflow.getJob().getKeyedTaskCount()));
     ViewReader.Result result = reader.readPage(1, keyGroup, keyBytes, keyBytes.length, 0);
     return result == ViewReader.Result.FOUND
         ? new String(reader.getJsonArray(), 0, reader.getJsonLength(), UTF_8)

@@ -183,7 +183,8 @@ final class ReplicatingLeader {
                         .filter(split -> shares.get(worker).getSplitsList().contains(split.getId()))
                         .toList())
                 .build(),
-            cluster.saved.getReadUpToMillis()));
+            cluster.saved.getReadUpToMillis(),
+            DataflowPlan.JobChange.NONE));
   }
 
   private TestWorker getHolder(TestWorker owner) {

@@ -18,6 +18,7 @@ import io.keyflow.worker.shuffle.ShuffleConfig;
 import io.keyflow.worker.shuffle.TaskPartitioner;
 import io.keyflow.worker.task.FailureSettings;
 import io.keyflow.worker.task.SourceConfig;
+import io.keyflow.worker.task.WorkerJob;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.composite.CompositeMeterRegistry;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
@@ -78,8 +79,7 @@ final class TestWorker implements DataflowListener {
             environment,
             dataflowSettings,
             memory,
-            graph,
-            sources,
+            new WorkerJob(graph, "test", sources),
             environment.createScheduler("control"),
             this);
   }
@@ -113,7 +113,9 @@ final class TestWorker implements DataflowListener {
     int keyGroup = KeyGroups.getKeyGroup(key);
     byte[] keyBytes = key.getBytes(UTF_8);
     ViewReader reader =
-        dataflow.createViewReader(stageIndex, TaskPartitioner.getTaskIndex(keyGroup, TASK_COUNT));
+        dataflow
+            .getJob()
+            .createViewReader(stageIndex, TaskPartitioner.getTaskIndex(keyGroup, TASK_COUNT));
     return reader.readView(0, keyGroup, keyBytes, 0, keyBytes.length) == ViewReader.Result.FOUND
         ? Long.parseLong(new String(reader.getJsonArray(), 0, reader.getJsonLength(), UTF_8))
         : 0;
@@ -129,7 +131,7 @@ final class TestWorker implements DataflowListener {
             stageIndex,
             List.of(
                 saved.restoreKeyGroup(
-                    stageIndex, dataflow.createDetachedKeyGroup(stageIndex, keyGroup))));
+                    stageIndex, dataflow.getJob().createDetachedKeyGroup(stageIndex, keyGroup))));
       }
     }
   }

@@ -22,9 +22,9 @@ import io.keyflow.testsupport.runtime.EventQueue;
 import io.keyflow.testsupport.runtime.FaultPeriod;
 import io.keyflow.testsupport.runtime.SimulatedProcess;
 import io.keyflow.worker.Worker;
-import io.keyflow.worker.WorkerJob;
 import io.keyflow.worker.WorkerSettings;
 import io.keyflow.worker.control.WorkerController;
+import io.keyflow.worker.task.WorkerJob;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -114,8 +114,11 @@ public final class SimulatedWorker {
             new WorkerJob(
                 graph,
                 cluster.getJobFingerprint(),
-                Map.of(CountingJob.SOURCE, cluster.getSource().createNodeView(sourceOutage)),
-                store),
+                Map.of(CountingJob.SOURCE, cluster.getSource().createNodeView(sourceOutage))),
+            _ -> {
+              throw new AssertionError("No job is deployed");
+            },
+            store,
             incarnation,
             this::isProvablyDead);
     serverReader = controller.getQueryBackend().createReader();

@@ -14,6 +14,7 @@ import io.keyflow.protocol.id.AttemptId;
 import io.keyflow.protocol.id.CheckpointId;
 import io.keyflow.protocol.manifest.StageWatermark;
 import io.keyflow.runtime.Clock;
+import io.keyflow.state.CopyLoader;
 import io.keyflow.state.DetachedKeyGroup;
 import io.keyflow.worker.shuffle.Barrier;
 import io.keyflow.worker.shuffle.ShuffleConfig;
@@ -57,9 +58,10 @@ public final class KeyedTask<O> extends MailboxTask implements HeldEventHandler 
   private static final long MAINTENANCE_INTERVAL_NANOS = 2_000_000_000;
 
   private final Definition<O> definition;
-  private final KeyedOperator operator;
-  private final BackupCapture backupCapture;
-  private final ReplayTracker replayTracker;
+  private volatile KeyedOperator operator;
+  private BackupCapture backupCapture;
+  private volatile ReplayTracker replayTracker;
+  private boolean isOperatorReleased;
   private final KeyedTaskStatistics statistics = new KeyedTaskStatistics();
   private final BitSet missingKeyGroups = new BitSet();
 
@@ -129,6 +131,38 @@ public final class KeyedTask<O> extends MailboxTask implements HeldEventHandler 
   /** Returns whether the task's thread is blocked while it excludes the readers of a key group. */
   public boolean isBlockedInWrite() {
     return createViewReader().hasOpenWriteSection() && getCallGuard().isThreadBlocked();
+  }
+
+  /**
+   * Stops the previous job's task of this stage, and continues with its state. This task's own
+   * state is freed. {@code onTakenOver} runs on this task's thread.
+   */
+  public void takeOverState(KeyedTask<?> predecessor, Runnable onTakenOver) {
+    var released = new CompletableFuture<KeyedOperator>();
+    predecessor.postCommand(() -> released.complete(predecessor.releaseOperator()));
+    postCommand(
+        released,
+        previous -> {
+          operator.close();
+          operator =
+              definition
+                  .operators()
+                  .takeOver(
+                      previous, output, getCallGuard(), definition.failures().jobFingerprint());
+          backupCapture = new BackupCapture(definition, operator);
+          replayTracker = new ReplayTracker(operator);
+          possibleKeyGroups.or(predecessor.possibleKeyGroups);
+          statistics.continueFrom(predecessor.statistics);
+          onTakenOver.run();
+        });
+  }
+
+  private KeyedOperator releaseOperator() {
+    discardHandoff();
+    current = null;
+    isOperatorReleased = true;
+    stopThread();
+    return operator;
   }
 
   /** Abandons the current attempt and rolls back. */
@@ -306,7 +340,9 @@ public final class KeyedTask<O> extends MailboxTask implements HeldEventHandler 
   @Override
   public void onStop() {
     discardHandoff();
-    operator.close();
+    if (!isOperatorReleased) {
+      operator.close();
+    }
   }
 
   /** The restored state lacks what earlier stages hold, which the splits' times omit (Q3). */
@@ -337,6 +373,15 @@ public final class KeyedTask<O> extends MailboxTask implements HeldEventHandler 
     newPlan.keyGroups().stream()
         .filter(keyGroup -> !operator.hasKeyGroup(keyGroup))
         .forEach(missingKeyGroups::set);
+    if (newPlan.startsEmpty()) {
+      CopyLoader loader = definition.operators().createCopyLoader();
+      missingKeyGroups.stream()
+          .forEach(
+              keyGroup ->
+                  operator.adoptCopy(
+                      loader.createCopy(keyGroup), newPlan.restoreCheckpointId().value()));
+      missingKeyGroups.clear();
+    }
     definition.tables().requireCommittedRows(); // For the views of unchanged keys (K9).
     replayTracker.finishRollback(previousAttempt, newPlan.epoch().attempt());
     newPlan

@@ -12,12 +12,14 @@ import java.util.Map;
  * One keyed task's part in an ownership epoch.
  *
  * @param clocks the stage's clocks as of {@code restoreCheckpointId}
+ * @param startsEmpty whether that checkpoint lacks the stage, because a deployment has added it
  */
 public record KeyedTaskPlan(
     TaskEpoch epoch,
     CheckpointId restoreCheckpointId,
     CheckpointId durableCheckpointId,
     BitSet keyGroups,
+    boolean startsEmpty,
     StageWatermark clocks,
     ChannelReader input,
     Map<Integer, ChannelWriter> channelsByStage) {
@@ -27,6 +29,7 @@ public record KeyedTaskPlan(
         restoreCheckpointId,
         durableCheckpointId,
         keyGroups,
+        startsEmpty,
         newClocks,
         input,
         channelsByStage);

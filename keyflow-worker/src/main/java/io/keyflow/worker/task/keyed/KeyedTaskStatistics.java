@@ -9,6 +9,7 @@ import io.keyflow.routing.KeyGroups;
 import io.keyflow.state.StateStatistics;
 import io.keyflow.worker.shuffle.Progress;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicLong;
@@ -172,6 +173,16 @@ public final class KeyedTaskStatistics {
 
   void setHeldSummary(HeldEvents.Summary summary) {
     heldSummary = summary;
+  }
+
+  /** Takes over what describes the state, with the state itself. */
+  void continueFrom(KeyedTaskStatistics predecessor) {
+    stateStatistics = predecessor.stateStatistics;
+    heldSummary = predecessor.heldSummary;
+    recentBytes = predecessor.recentBytes;
+    recentNanos = predecessor.recentNanos;
+    bytesPerNano = predecessor.bytesPerNano;
+    Arrays.fill(recordCountByKeyGroup, 0);
   }
 
   void setStateStatistics(StateStatistics statistics) {

@@ -111,6 +111,10 @@ final class DecodeJob<T> implements AttributedRecordHandler {
     return true;
   }
 
+  boolean isInLongCall() {
+    return guard.isInLongCall();
+  }
+
   long getStartNanos() {
     return startNanos;
   }

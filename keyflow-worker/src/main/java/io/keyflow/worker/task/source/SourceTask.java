@@ -163,6 +163,12 @@ public final class SourceTask<T> extends MailboxTask implements HeldEventHandler
     postCommand(this::discardPrefetch);
   }
 
+  /** Returns whether a call of the job's code is taking long, on any of the task's threads. */
+  public boolean isInLongCall() {
+    return getCallGuard().isInLongCall()
+        || supervisedJobs.stream().anyMatch(DecodeJob::isInLongCall);
+  }
+
   /** Returns the splits of the latest attempt. Only the control thread may call this. */
   public List<SplitId> getAssignedSplits() {
     return assignedSplits;

@@ -1,0 +1,24 @@
+package io.keyflow.worker.task;
+
+import io.keyflow.api.connector.Source;
+import io.keyflow.api.graph.JobGraph;
+import java.util.Map;
+
+/**
+ * A loaded job, bound to its connectors.
+ *
+ * @param sources the connectors of the sources and the reference tables, by name
+ * @param classLoader the context class loader of each thread that runs the job's code
+ * @param unloader runs once, on a thread that may block, when the job's last task has ended
+ */
+public record WorkerJob(
+    JobGraph graph,
+    String fingerprint,
+    Map<String, Source> sources,
+    ClassLoader classLoader,
+    Runnable unloader) {
+  /** Creates a job whose classes are on the class path. */
+  public WorkerJob(JobGraph graph, String fingerprint, Map<String, Source> sources) {
+    this(graph, fingerprint, sources, ClassLoader.getSystemClassLoader(), () -> {});
+  }
+}
