@@ -4,6 +4,10 @@ import io.keyflow.api.connector.AccessProbe;
 import io.keyflow.coordinator.config.CoordinatorConfig;
 import io.keyflow.coordinator.config.LoadedJobs;
 import io.keyflow.coordinator.control.ControlServer;
+import io.keyflow.coordinator.deployment.DeploymentRequest;
+import io.keyflow.coordinator.deployment.DeploymentStatus;
+import io.keyflow.coordinator.deployment.JarSource;
+import io.keyflow.coordinator.deployment.JobFollower;
 import io.keyflow.coordinator.health.ControlThreadMonitor;
 import io.keyflow.coordinator.health.CoordinatorReachability;
 import io.keyflow.coordinator.leader.LeaderContext;
@@ -42,6 +46,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.Predicate;
@@ -58,6 +63,7 @@ public final class Coordinator implements CoordinatorOperations, LeadershipListe
   private final CoordinatorConfig config;
   private final NodeEnvironment environment;
   private final LoadedJobs jobs;
+  private final JobFollower jobFollower;
   private final MetadataStateMachine stateMachine;
   private final ReplicatedLog log;
   private final LeaderService.Factory serviceFactory;
@@ -113,6 +119,7 @@ public final class Coordinator implements CoordinatorOperations, LeadershipListe
     this.server =
         new ControlServer(transport, scheduler, heartbeats, environment.getRandom(), detector);
     this.group = group;
+    this.jobFollower = new JobFollower(jobs, environment, scheduler, stateMachine::getMetadata);
     this.reachability =
         new CoordinatorReachability(environment, scheduler, detector, dependencyProbes);
   }
@@ -122,8 +129,8 @@ public final class Coordinator implements CoordinatorOperations, LeadershipListe
     stateMachine.addListener(_ -> leaseScheduler.execute(leaseGrantor::applyMetadata));
     leaseScheduler.execute(leaseGrantor::applyMetadata);
     stateMachine.addListener(_ -> scheduler.execute(this::requestStep));
-    stateMachine.addListener(_ -> scheduler.execute(this::announceCoordinators));
-    scheduler.execute(this::announceCoordinators);
+    stateMachine.addListener(_ -> scheduler.execute(this::followLog));
+    scheduler.execute(this::followLog);
     server.listen(config.controlPort());
     controlMonitor.startMonitoring(scheduler, leaseScheduler);
     reachability.startProbing(group);
@@ -248,6 +255,29 @@ public final class Coordinator implements CoordinatorOperations, LeadershipListe
     return callLeader(leader -> leader.getHeldEvents().submitRequest(request));
   }
 
+  public JobFollower getJobFollower() {
+    return jobFollower;
+  }
+
+  /** Replaces the probes that the constructor got. */
+  public void setDependencyProbes(Map<String, AccessProbe> probes) {
+    scheduler.execute(() -> reachability.replaceProbes(probes));
+  }
+
+  /** Completes once the deployment has started. {@link #getDeployment} follows it from there. */
+  public CompletableFuture<DeploymentStatus> deployJob(DeploymentRequest request, JarSource jar) {
+    return callLeader(
+        leader ->
+            CompletableFuture.completedFuture(
+                leader.getDeployments().startDeployment(request, jar)));
+  }
+
+  /** See {@link DeploymentController#findStatus}. */
+  public CompletableFuture<Optional<DeploymentStatus>> getDeployment(String id) {
+    return callLeader(
+        leader -> CompletableFuture.completedFuture(leader.getDeployments().findStatus(id)));
+  }
+
   public CompletableFuture<Reconfiguration.State> getCoordinators() {
     return callLeader(
         leader -> CompletableFuture.completedFuture(leader.getReconfiguration().getState()));
@@ -277,6 +307,11 @@ public final class Coordinator implements CoordinatorOperations, LeadershipListe
               .setConfiguration(group.getConfiguration())
               .build());
     }
+  }
+
+  private void followLog() {
+    announceCoordinators();
+    jobFollower.followLog();
   }
 
   private void requestStep() {

@@ -91,6 +91,15 @@ public final class AccessMonitor {
     }
   }
 
+  /** Frees the probe's connections and returns true, unless a call is in progress. */
+  public boolean tryClose() {
+    if (isCalling) {
+      return false;
+    }
+    stopProbing();
+    return true;
+  }
+
   /** Returns no report while the monitor is not probing. */
   public Optional<AccessReport> createReport() {
     if (!isActive) {

@@ -1,6 +1,8 @@
 package io.keyflow.coordinator.attempt;
 
 import io.keyflow.coordinator.balance.LoadMonitor;
+import io.keyflow.coordinator.deployment.DeploymentController;
+import io.keyflow.coordinator.deployment.JobChange;
 import io.keyflow.coordinator.handoff.HandoffController;
 import io.keyflow.coordinator.health.FollowerViews;
 import io.keyflow.coordinator.health.HealthMonitor;
@@ -21,7 +23,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.function.BooleanSupplier;
 
-/** Carries out, in order of priority, a stop of the job, a recovery or a move. */
+/** Carries out, in order of priority, a stop of the job, a deployment, a recovery or a move. */
 public final class AttemptController implements LeaderComponent {
   private final LeaderContext context;
   private final Membership membership;
@@ -33,6 +35,7 @@ public final class AttemptController implements LeaderComponent {
   private final Rebalancer rebalancer;
   private final HandoffController handoffs;
   private final PreviewSender previews;
+  private final DeploymentController deployments;
   private Optional<WaitReason> waitReason = Optional.empty();
 
   /** The job stays stopped while {@code isImporting} holds. */
@@ -47,6 +50,7 @@ public final class AttemptController implements LeaderComponent {
       HandoffController handoffs,
       RecoveryTracker tracker,
       PreviewSender previews,
+      DeploymentController deployments,
       List<SplitDiscovery> discoveries,
       BooleanSupplier isCommittingReplication,
       BooleanSupplier isImporting) {
@@ -70,6 +74,7 @@ public final class AttemptController implements LeaderComponent {
             context, membership, health, sourceAccess, load, backups, handoffs, launcher);
     this.handoffs = handoffs;
     this.previews = previews;
+    this.deployments = deployments;
   }
 
   /** Returns whether the workers that are not draining cannot hold the state. */
@@ -109,6 +114,10 @@ public final class AttemptController implements LeaderComponent {
         waitReason = Optional.empty();
         launcher.changeSplits(job, changes);
       }
+      case Decision.ChangeJob(JobChange change) -> {
+        waitReason = Optional.empty();
+        changeJob(change);
+      }
       case Decision.HandOver(Assignment target, String cause) -> {
         waitReason = Optional.empty();
         handoffs.proposeHandoff(target, cause);
@@ -122,7 +131,24 @@ public final class AttemptController implements LeaderComponent {
     waitReason.ifPresent(reasons::add);
   }
 
+  private void changeJob(JobChange change) {
+    Optional<Assignment> target = launcher.planJobChange(change);
+    if (target.isPresent()) {
+      launcher.changeJob(change, target.get(), deployments.recordProposal());
+    } else {
+      deployments.refuseDueChange(
+          "The workers lack a part of the latest checkpoint, the checkpoint store or memory. Check `keyflow status`, and repeat the command.");
+    }
+  }
+
   private Decision decideNextStep() {
+    Optional<JobChange> change = deployments.findDueChange();
+    if (change.isPresent()
+        && !isImporting.getAsBoolean()
+        && !context.isReplaced()
+        && (!context.getMetadata().getSuspended() || membership.getMembers().isEmpty())) {
+      return new Decision.ChangeJob(change.get());
+    }
     if (context.getMetadata().getSuspended()
         || isImporting.getAsBoolean()
         || context.isReplaced()) {
@@ -148,6 +174,6 @@ public final class AttemptController implements LeaderComponent {
 
       return recoveryStep.get();
     }
-    return rebalancer.decideMove();
+    return deployments.isSwitching() ? Decision.NONE : rebalancer.decideMove();
   }
 }

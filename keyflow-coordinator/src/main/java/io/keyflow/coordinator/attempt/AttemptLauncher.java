@@ -2,9 +2,11 @@ package io.keyflow.coordinator.attempt;
 
 import io.keyflow.coordinator.assignment.AssignmentPlanner;
 import io.keyflow.coordinator.balance.LoadMonitor;
+import io.keyflow.coordinator.deployment.JobChange;
 import io.keyflow.coordinator.health.SourceAccess;
 import io.keyflow.coordinator.leader.CommandWriter;
 import io.keyflow.coordinator.leader.LeaderContext;
+import io.keyflow.coordinator.leader.StoreAccess;
 import io.keyflow.coordinator.membership.Membership;
 import io.keyflow.coordinator.membership.WorkerSession;
 import io.keyflow.coordinator.metadata.MetadataQueries;
@@ -201,6 +203,52 @@ final class AttemptLauncher {
     proposeAttempt(StartAttempt.newBuilder(), assignment, job, cause);
   }
 
+  /** Plans a deployment's attempt. The members keep their key groups if they can. */
+  Optional<Assignment> planJobChange(JobChange change) {
+    if (membership.isJobStopped()) {
+      return Optional.of(Assignment.getDefaultInstance());
+    }
+    ClusterMetadata metadata = context.getMetadata();
+    List<WorkerSession> members =
+        membership.getMembers().stream().filter(membership::isOwner).toList();
+    List<WorkerDescriptor> workers = members.stream().map(WorkerSession::getDescriptor).toList();
+    List<SplitId> splits =
+        change.listSplits(metadata.getInput()).stream().map(SplitPosition::getId).toList();
+    Map<String, Set<Long>> excludedReaders = sourceAccess.getExcludedIncarnations();
+    AssignmentPlanner planner = load.createPlanner(members);
+    Optional<Assignment> promotions =
+        ReplicaIndex.isCurrent(metadata) && !discardsReplicatedCheckpoint(change)
+            ? planner.planPromotions(new ReplicaIndex(metadata), workers, splits, excludedReaders)
+            : Optional.empty();
+    boolean mayRestoreDurable =
+        !MetadataQueries.isReplicatedCheckpointLatest(metadata) || change.allowsFallback();
+    return promotions.isEmpty()
+            && mayRestoreDurable
+            && context.getStoreAccess() == StoreAccess.OWNED
+        ? planner.planRestore(workers, splits, excludedReaders)
+        : promotions;
+  }
+
+  void changeJob(JobChange change, Assignment assignment, Runnable onCommitted) {
+    StartAttempt.Builder command =
+        StartAttempt.newBuilder()
+            .addAllAddedStages(change.addedStages())
+            .setSplitChanges(change.splitChanges())
+            .setDiscardsReplicatedCheckpoint(discardsReplicatedCheckpoint(change));
+    var cause =
+        new AttemptCause(
+            "deployment " + change.job().getCode().getDeploymentId(), context.getNowNanos());
+    writer.proposeCommand(createCommand(command, assignment, change.job(), cause), onCommitted);
+  }
+
+  private boolean discardsReplicatedCheckpoint(JobChange change) {
+    ClusterMetadata metadata = context.getMetadata();
+    return isCopyMissing()
+        || (change.needsSavedCheckpoint()
+            && metadata.getReplicatedCheckpoint().getCheckpointId()
+                > MetadataQueries.getDurableCheckpointId(metadata).value());
+  }
+
   /** Stops the job, so that it starts again with the changed positions. */
   void changeSplits(JobDescriptor job, SplitChanges changes) {
     String cause =
@@ -228,6 +276,12 @@ final class AttemptLauncher {
 
   private void proposeAttempt(
       StartAttempt.Builder command, Assignment assignment, JobDescriptor job, AttemptCause cause) {
+    command.setDiscardsReplicatedCheckpoint(isCopyMissing());
+    writer.proposeCommand(createCommand(command, assignment, job, cause));
+  }
+
+  private MetadataCommand.Builder createCommand(
+      StartAttempt.Builder command, Assignment assignment, JobDescriptor job, AttemptCause cause) {
     command
         .setAttempt(MetadataQueries.getNextAttempt(context.getMetadata()).value())
         .setAssignment(
@@ -237,8 +291,7 @@ final class AttemptLauncher {
             cause
                 .description()
                 .substring(0, Math.min(cause.description().length(), MAX_CAUSE_LENGTH)))
-        .setStartTimeMillis(context.getWallMillis())
-        .setDiscardsReplicatedCheckpoint(isCopyMissing());
+        .setStartTimeMillis(context.getWallMillis());
     if (!job.equals(context.getMetadata().getJob())) {
       command.setJob(job);
     }
@@ -249,7 +302,7 @@ final class AttemptLauncher {
           .setPlannedDurableCheckpointId(getLatestCheckpoint().getCheckpointId());
     }
     tracker.recordProposal(cause);
-    writer.proposeCommand(MetadataCommand.newBuilder().setStartAttempt(command));
+    return MetadataCommand.newBuilder().setStartAttempt(command);
   }
 
   private CompletedCheckpoint getLatestCheckpoint() {

@@ -1,5 +1,6 @@
 package io.keyflow.coordinator.attempt;
 
+import io.keyflow.coordinator.deployment.JobChange;
 import io.keyflow.coordinator.status.WaitReason;
 import io.keyflow.protocol.control.Assignment;
 import io.keyflow.protocol.manifest.JobDescriptor;
@@ -19,6 +20,9 @@ sealed interface Decision {
 
   /** Commit an attempt without workers that changes the input positions (R3). */
   record ChangeSplits(JobDescriptor job, SplitChanges changes) implements Decision {}
+
+  /** Commit the attempt of a deployment. */
+  record ChangeJob(JobChange change) implements Decision {}
 
   /** Change the ownership within the current attempt. */
   record HandOver(Assignment target, String cause) implements Decision {}

@@ -4,20 +4,14 @@ import io.keyflow.coordinator.config.JobDeployment;
 import io.keyflow.coordinator.leader.BlockingCaller;
 import io.keyflow.coordinator.leader.LeaderContext;
 import io.keyflow.coordinator.metadata.MetadataQueries;
-import io.keyflow.coordinator.source.ComparedSplits;
+import io.keyflow.coordinator.source.SourceSurvey;
 import io.keyflow.coordinator.source.SplitDiscovery;
-import io.keyflow.coordinator.source.SplitMatch;
 import io.keyflow.coordinator.status.WaitReason;
 import io.keyflow.protocol.id.CheckpointId;
 import io.keyflow.protocol.manifest.JobDescriptor;
-import io.keyflow.protocol.manifest.SplitId;
-import io.keyflow.protocol.manifest.SplitPosition;
 import io.keyflow.protocol.metadata.CompletedCheckpoint;
 import io.keyflow.protocol.metadata.SplitChanges;
-import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 
 /**
@@ -93,39 +87,14 @@ final class UpgradeCheck {
   }
 
   private Result checkInput() {
-    List<SplitPosition> discovered = new ArrayList<>();
-    List<ComparedSplits> comparisons = new ArrayList<>();
-    Map<SplitId, Long> firstOffsets = new HashMap<>();
-    for (SplitDiscovery discovery : discoveries) {
-      if (discovery.getDiscoveredSplits().isEmpty()) {
-        return new Pending(Optional.empty());
-      }
-      discovered.addAll(discovery.getDiscoveredSplits().get());
-      firstOffsets.putAll(discovery.getFirstOffsets());
-      discovery.getComparedSplits().ifPresent(comparisons::add);
+    Optional<SourceSurvey> survey = SourceSurvey.combineResults(discoveries);
+    if (survey.isEmpty()) {
+      return new Pending(Optional.empty());
     }
-    var match =
-        new SplitMatch(
-            context.getMetadata().getInput().getSplitsList(),
-            deployment.sources(),
-            discovered,
-            comparisons);
-    for (SplitPosition position :
-        MetadataQueries.applySplitChanges(context.getMetadata().getInput(), match.getChanges())
-            .getSplitsList()) {
-      if (position.getHeldRecordsCount() > 0
-          && !deployment.sources().containsKey(position.getId().getSource())) {
-        return new Refused(
-            "The new job has no source '%s', which has held records. `keyflow rejected set-aside --kind held` stores them while the previous job runs."
-                .formatted(position.getId().getSource()));
-      }
-    }
-    List<String> problems = new ArrayList<>(match.getConflicts());
-    problems.addAll(match.describeReboundSources());
-    return problems.isEmpty()
-        ? new Accepted(match.getChanges(firstOffsets))
-        : new Refused(
-            "The new job cannot continue the stored input positions: %s. `keyflow restore` lists the splits that need `--positions FILE`, and the input that `--skip-missing-input` gives up."
-                .formatted(problems.getFirst()));
+    SourceSurvey.Continuation continuation =
+        survey.get().continuePositions(context.getMetadata().getInput(), deployment.sources());
+    return continuation.refusal().isPresent()
+        ? new Refused(continuation.refusal().get())
+        : new Accepted(continuation.changes());
   }
 }

@@ -85,6 +85,7 @@ final class BarrierSchedule {
   private long lastDurableNanos;
   private long uploadRetryNanos;
   private int uploadFailureCount;
+  private boolean isReplicationRequired;
 
   BarrierSchedule(
       LeaderContext context,
@@ -135,8 +136,14 @@ final class BarrierSchedule {
 
   /** Returns whether barriers become replicated checkpoints. A handoff copies state by them. */
   boolean isReplicationEnabled() {
-    return context.getMetadata().hasHandoff()
+    return isReplicationRequired
+        || context.getMetadata().hasHandoff()
         || (config.backups() && membership.getMembers().size() > 1);
+  }
+
+  /** A deployment starts from a replicated checkpoint, even if the job has no backups. */
+  void setReplicationRequired(boolean isRequired) {
+    isReplicationRequired = isRequired;
   }
 
   boolean isReplicationDue() {

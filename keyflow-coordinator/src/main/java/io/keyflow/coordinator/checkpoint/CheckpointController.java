@@ -33,6 +33,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Starts barriers: it allocates their IDs, selects their participants and triggers them. The {@link
@@ -60,6 +61,8 @@ public final class CheckpointController implements LeaderComponent {
 
   /** Whether a prepared handoff has asked for its barrier since the previous step. */
   private boolean isHandoffWaiting;
+
+  private @Nullable FinalBarrier finalBarrier;
 
   private boolean isFirstStep = true;
 
@@ -126,6 +129,26 @@ public final class CheckpointController implements LeaderComponent {
               .setLogged(
                   context.isStoreOwner() && context.getConfig().checkpoint().isLogEnabled()));
     }
+  }
+
+  /**
+   * Requests the barrier at which a deployment changes the job, and returns whether it is the
+   * latest checkpoint. Call it in every step until {@link #cancelFinalBarrier} or the next attempt.
+   */
+  public boolean takeFinalBarrier(boolean isSaved) {
+    if (finalBarrier == null || finalBarrier.isSaved() != isSaved) {
+      finalBarrier =
+          new FinalBarrier(context.getAttemptNumber(), lastUsedId, isSaved, context.getNowNanos());
+      schedule.setReplicationRequired(true);
+      context.getLoop().requestStep();
+    }
+    return finalBarrier.isComplete(context.getMetadata())
+        && lifecycle.findBarrierInFlight().isEmpty();
+  }
+
+  public void cancelFinalBarrier() {
+    finalBarrier = null;
+    schedule.setReplicationRequired(false);
   }
 
   /** Returns the trigger of a committed handoff's barrier, which is the same on every leader. */
@@ -231,7 +254,12 @@ public final class CheckpointController implements LeaderComponent {
     }
     lifecycle.continueBarriers();
     Handoff handoff = metadata.getHandoff();
-    if (handoff.getPhase() != Handoff.Phase.PHASE_COMMITTED) {
+    if (finalBarrier != null && !finalBarrier.attempt().equals(context.getAttemptNumber())) {
+      cancelFinalBarrier();
+    }
+    if (finalBarrier != null && !metadata.hasHandoff()) {
+      triggerFinalBarrier(finalBarrier, metadata);
+    } else if (handoff.getPhase() != Handoff.Phase.PHASE_COMMITTED) {
       triggerIfDue(metadata);
     } else if (handoff.getCheckpointId() > lastUsedId) {
       uploadSpread = computeHandoffSpread(context);
@@ -278,7 +306,26 @@ public final class CheckpointController implements LeaderComponent {
         triggerUpload(metadata, isSnapshotDue, isUrgent);
       }
     } else if (inFlight.isEmpty() && schedule.isReplicationEnabled()) {
-      triggerReplicationIfDue(metadata);
+      triggerReplication(metadata, false);
+    }
+  }
+
+  private void triggerFinalBarrier(FinalBarrier request, ClusterMetadata metadata) {
+    if (request.isComplete(metadata) || lifecycle.findBarrierInFlight().isPresent()) {
+      return;
+    }
+    Optional<Upload> upload = lifecycle.findUpload();
+    if (!request.isSaved()) {
+      if (upload.isEmpty() || hasElapsed(request.requestNanos(), FinalBarrier.UPLOAD_WAIT)) {
+        triggerReplication(metadata, true);
+      }
+    } else if (upload.isEmpty() && context.isStoreOwner() && schedule.isUploadDue(true, true)) {
+      if (canTrigger()) {
+        triggerUpload(metadata, false, true);
+      }
+    } else if (upload.stream()
+        .allMatch(slow -> hasElapsed(slow.getAlignedNanos(), FinalBarrier.MAX_REPLICATION_PAUSE))) {
+      triggerReplication(metadata, false);
     }
   }
 
@@ -334,12 +381,12 @@ public final class CheckpointController implements LeaderComponent {
     return trigger.build();
   }
 
-  private void triggerReplicationIfDue(ClusterMetadata metadata) {
+  private void triggerReplication(ClusterMetadata metadata, boolean isUrgent) {
     if (metadata.getReservedCheckpointId() <= lastUsedId) {
       if (canTrigger()) {
         proposeAllocation(AllocateCheckpoint.newBuilder().setOnlyReplicated(true));
       }
-    } else if (schedule.isReplicationDue() && canTrigger()) {
+    } else if ((isUrgent || schedule.isReplicationDue()) && canTrigger()) {
       sendTriggers(createTrigger(metadata, metadata.getReservedCheckpointId()).build());
     }
   }

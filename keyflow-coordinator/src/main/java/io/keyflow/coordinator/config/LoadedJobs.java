@@ -11,6 +11,7 @@ import io.keyflow.checkpoint.OutputRecords;
 import io.keyflow.protocol.manifest.JobCode;
 import io.keyflow.protocol.manifest.JobDescriptor;
 import io.keyflow.protocol.metadata.ClusterMetadata;
+import io.keyflow.runtime.Failures;
 import java.io.IOException;
 import java.util.HashSet;
 import java.util.Map;
@@ -22,6 +23,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The jobs that one coordinator has loaded: that of its configuration, and deployed ones. A job in
@@ -33,10 +35,13 @@ import java.util.function.Supplier;
 public final class LoadedJobs {
   private record Entry(JobDeployment job, Runnable unloadAction) {}
 
+  private record LoadFailure(String fingerprint, String cause) {}
+
   private final JobDeployment configuredJob;
   private final JobLoader loader;
   private final Map<String, Entry> entriesByJarName = new ConcurrentHashMap<>();
   private final Set<String> pinnedJarNames = ConcurrentHashMap.newKeySet();
+  private volatile @Nullable LoadFailure latestFailure;
 
   public LoadedJobs(JobDeployment configuredJob, JobLoader loader) {
     this.configuredJob = configuredJob;
@@ -60,7 +65,20 @@ public final class LoadedJobs {
 
   public JobDeployment loadJob(JobDescriptor job) throws IOException {
     Optional<JobDeployment> loaded = findJob(job);
-    return loaded.isPresent() ? loaded.get() : loadJob(job, _ -> job.getCode());
+    try {
+      return loaded.isPresent() ? loaded.get() : loadJob(job, _ -> job.getCode());
+    } catch (IOException | RuntimeException e) {
+      latestFailure = new LoadFailure(job.getFingerprint(), Failures.describeFailure(e));
+      throw e;
+    }
+  }
+
+  /** Describes why the job is not loaded, if loading it has failed. */
+  public Optional<String> findLoadFailure(JobDescriptor job) {
+    return Optional.ofNullable(latestFailure)
+        .filter(failure -> failure.fingerprint().equals(job.getFingerprint()))
+        .filter(_ -> findJob(job).isEmpty())
+        .map(LoadFailure::cause);
   }
 
   /** Loads a job whose URIs depend on its graph. {@code binder} returns the code with them. */

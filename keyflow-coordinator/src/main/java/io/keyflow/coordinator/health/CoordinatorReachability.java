@@ -11,6 +11,7 @@ import io.keyflow.runtime.NodeEnvironment;
 import io.keyflow.runtime.Scheduler;
 import java.time.Duration;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
@@ -29,7 +30,8 @@ public final class CoordinatorReachability {
   private final NodeEnvironment environment;
   private final Scheduler scheduler;
   private final FailureDetector detector;
-  private final List<AccessMonitor> monitors;
+  private final List<AccessMonitor> retiredMonitors = new ArrayList<>();
+  private List<AccessMonitor> monitors = List.of();
   private final Map<String, CoordinatorLabels> labelsByPeer = new HashMap<>();
   private final Deque<Long> transferTimesNanos = new ArrayDeque<>();
 
@@ -42,7 +44,13 @@ public final class CoordinatorReachability {
     this.environment = environment;
     this.scheduler = scheduler;
     this.detector = detector;
-    this.monitors =
+    replaceProbes(probes);
+  }
+
+  /** Probes the dependencies of a newly deployed job from now on. */
+  public void replaceProbes(Map<String, AccessProbe> probes) {
+    retiredMonitors.addAll(monitors);
+    monitors =
         probes.entrySet().stream()
             .map(
                 entry ->
@@ -59,7 +67,11 @@ public final class CoordinatorReachability {
   public void startProbing(CoordinatorGroup group) {
     scheduler.scheduleRepeatedly(LABEL_POLL_INTERVAL, () -> fetchMissingLabels(group));
     scheduler.scheduleRepeatedly(
-        PROBE_CHECK_INTERVAL, () -> monitors.forEach(monitor -> monitor.advance(true)));
+        PROBE_CHECK_INTERVAL,
+        () -> {
+          monitors.forEach(monitor -> monitor.advance(true));
+          retiredMonitors.removeIf(AccessMonitor::tryClose);
+        });
   }
 
   public FailureDetector getFailureDetector() {

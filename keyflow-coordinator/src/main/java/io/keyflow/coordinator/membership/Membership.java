@@ -90,6 +90,11 @@ public final class Membership implements LeaderComponent {
     return members;
   }
 
+  /** Returns whether the attempt has no member, or the processes of all have ended. */
+  public boolean isJobStopped() {
+    return members.stream().allMatch(member -> member.getTerminationEvidence().isPresent());
+  }
+
   /** Returns the workers that become members if the handoff in preparation commits. */
   public List<WorkerSession> getJoiners() {
     return joiners;

@@ -1,6 +1,7 @@
 package io.keyflow.coordinator.ownership;
 
 import com.google.protobuf.ByteString;
+import io.keyflow.coordinator.deployment.JobChange;
 import io.keyflow.coordinator.leader.LeaderComponent;
 import io.keyflow.coordinator.leader.LeaderContext;
 import io.keyflow.coordinator.leader.StepPhase;
@@ -15,7 +16,9 @@ import io.keyflow.protocol.id.OwnershipEpoch;
 import io.keyflow.protocol.metadata.ClusterMetadata;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.function.Supplier;
 
 /**
  * Brings each worker to the current attempt and ownership epoch, by a difference where it has the
@@ -27,6 +30,7 @@ public final class AssignmentSender implements LeaderComponent {
   private final LeaderContext context;
   private final Membership membership;
   private final PreviewSender previews;
+  private final JobPlanSender jobPlans;
 
   /** The serialized updates to the current assignment. The base epoch of the whole one is NONE. */
   private final Map<OwnershipEpoch, ByteString> updatesByBaseEpoch = new HashMap<>();
@@ -34,7 +38,12 @@ public final class AssignmentSender implements LeaderComponent {
   private AttemptPlans plans;
   private ClusterMetadata observed;
 
-  public AssignmentSender(LeaderContext context, Membership membership, PreviewSender previews) {
+  public AssignmentSender(
+      LeaderContext context,
+      Membership membership,
+      PreviewSender previews,
+      Supplier<Optional<JobChange>> preparedChange) {
+    jobPlans = new JobPlanSender(context, membership, preparedChange);
     this.context = context;
     this.membership = membership;
     this.previews = previews;
@@ -51,6 +60,7 @@ public final class AssignmentSender implements LeaderComponent {
   public void advance() {
     applyChangesSince(observed);
     observed = context.getMetadata();
+    jobPlans.sendPlans();
     membership.getWorkers().forEach(this::sendAssignmentIfMissing);
   }
 

@@ -9,6 +9,7 @@ import io.keyflow.coordinator.checkpoint.CheckpointRetention;
 import io.keyflow.coordinator.checkpoint.ClusterBootstrap;
 import io.keyflow.coordinator.control.ControlServer;
 import io.keyflow.coordinator.control.WorkerConnection;
+import io.keyflow.coordinator.deployment.DeploymentController;
 import io.keyflow.coordinator.handoff.HandoffController;
 import io.keyflow.coordinator.health.CoordinatorReachability;
 import io.keyflow.coordinator.health.FollowerViews;
@@ -71,6 +72,7 @@ public final class LeaderSession implements ControlServer.Listener {
   private final OperatorCommands commands;
   private final StoreOwnership storeOwnership;
   private final HeldEventController heldEvents;
+  private final DeploymentController deployments;
   private final Reconfiguration reconfiguration;
   private final FeatureLevelController featureLevels;
   private final StatusReporter statusReporter;
@@ -96,6 +98,7 @@ public final class LeaderSession implements ControlServer.Listener {
     CheckpointRetention retention = new CheckpointRetention(context);
     commands = new OperatorCommands(context, membership, load, checkpoints, retention);
     heldEvents = new HeldEventController(context, membership);
+    deployments = new DeploymentController(context, membership, checkpoints);
     reconfiguration = new Reconfiguration(context, group);
     featureLevels = new FeatureLevelController(context, membership, group);
     var followerViews = new FollowerViews(context, membership, group, reachability);
@@ -117,6 +120,7 @@ public final class LeaderSession implements ControlServer.Listener {
             handoffs,
             tracker,
             previews,
+            deployments,
             discoveries,
             checkpoints::isCommittingReplication,
             commands::isImporting);
@@ -138,7 +142,7 @@ public final class LeaderSession implements ControlServer.Listener {
             membership,
             tracker,
             leases,
-            new AssignmentSender(context, membership, previews),
+            new AssignmentSender(context, membership, previews, deployments::findPreparedChange),
             notifier,
             redundancy,
             new LogKeepAlive(context),
@@ -153,6 +157,7 @@ public final class LeaderSession implements ControlServer.Listener {
             sourceAccess,
             load,
             handoffs,
+            deployments,
             attempts,
             retention,
             heldEvents,
@@ -204,6 +209,10 @@ public final class LeaderSession implements ControlServer.Listener {
 
   public HeldEventController getHeldEvents() {
     return heldEvents;
+  }
+
+  public DeploymentController getDeployments() {
+    return deployments;
   }
 
   public Reconfiguration getReconfiguration() {

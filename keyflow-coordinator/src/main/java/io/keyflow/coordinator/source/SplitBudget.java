@@ -6,9 +6,9 @@ import io.keyflow.protocol.manifest.SplitPosition;
 import java.util.List;
 
 /** Limits the splits of a job, because each checkpoint has all their positions in one log entry. */
-final class SplitBudget {
+public final class SplitBudget {
   /** The rest is for held records, long fingerprints and the entry's other fields. */
-  static final int MAX_POSITION_BYTES = ReplicatedLog.MAX_COMMAND_BYTES / 4 * 3;
+  public static final int MAX_POSITION_BYTES = ReplicatedLog.MAX_COMMAND_BYTES / 4 * 3;
 
   /** What a position gains once its split is read: an offset, times and a fingerprint. */
   private static final int PROGRESS_BYTES = 256;
@@ -16,7 +16,8 @@ final class SplitBudget {
   private SplitBudget() {}
 
   /** Returns the longest prefix of {@code added} that fits beside {@code stored}. */
-  static List<SplitPosition> selectFittingSplits(InputPosition stored, List<SplitPosition> added) {
+  public static List<SplitPosition> selectFittingSplits(
+      InputPosition stored, List<SplitPosition> added) {
     if (added.isEmpty()) {
       return added;
     }

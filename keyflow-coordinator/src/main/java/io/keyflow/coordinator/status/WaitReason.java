@@ -43,6 +43,7 @@ public record WaitReason(Code code, @Nullable String worker, String message) {
     MOST_WORKERS_SILENT,
     INSUFFICIENT_MEMORY,
     JOB_INCOMPATIBLE,
+    JOB_UNAVAILABLE,
     RESTART_BACKOFF,
     LEASE_EXPIRY,
     SLOW_VIEW,

@@ -1,0 +1,124 @@
+package io.keyflow.coordinator.deployment;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
+
+import io.keyflow.api.connector.AccessProbe;
+import io.keyflow.checkpoint.JobJars;
+import io.keyflow.coordinator.config.JobDeployment;
+import io.keyflow.coordinator.config.LoadedJobs;
+import io.keyflow.coordinator.metadata.MetadataQueries;
+import io.keyflow.coordinator.source.SourceSurvey;
+import io.keyflow.protocol.manifest.JobCode;
+import io.keyflow.protocol.manifest.JobDescriptor;
+import io.keyflow.protocol.manifest.SplitId;
+import io.keyflow.protocol.metadata.ClusterMetadata;
+import io.keyflow.runtime.Failures;
+import java.io.IOException;
+import java.io.InputStream;
+import java.util.HexFormat;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+
+/**
+ * A job that the leader has loaded in order to deploy it. Immutable.
+ *
+ * @param previous the job in the log, which the candidate replaces
+ * @param previousJob empty if this coordinator has not loaded that job
+ * @param survey empty if both jobs read the same sources
+ * @param surveyedSplits the splits that had a position at the time of the survey
+ */
+record Candidate(
+    JobDeployment job,
+    JobDescriptor previous,
+    Optional<JobDeployment> previousJob,
+    Optional<SourceSurvey> survey,
+    Set<SplitId> surveyedSplits) {
+  /** Stores the jar under the name that {@code template} has, and loads its job. Blocks. */
+  static Candidate loadCandidate(
+      LoadedJobs jobs,
+      ClusterMetadata metadata,
+      DeploymentRequest request,
+      JarSource jar,
+      JobCode template)
+      throws IOException {
+    JobDescriptor previous = metadata.getJob();
+    JobCode running = previous.hasCode() ? previous.getCode() : jobs.getConfiguredJob().code();
+    JobCode.Builder builder = request.createCode(running).mergeFrom(template);
+    try (InputStream content = jar.openJar(builder.getClassName())) {
+      builder.setJarSha256(
+          JobJars.writeJar(jobs.getConfiguredJob().store(), builder.getJarName(), content));
+    }
+    JobCode code = builder.build();
+    JobDeployment job =
+        jobs.loadJob(
+            JobDescriptor.newBuilder()
+                .setFingerprint(computeFingerprint(code))
+                .setCode(code)
+                .build(),
+            graph -> request.bindConnectors(code, graph, running));
+    Optional<JobDeployment> previousJob =
+        jobs.findJob(previous)
+            .filter(loaded -> loaded.fingerprint().equals(previous.getFingerprint()));
+    var candidate = new Candidate(job, previous, previousJob, Optional.empty(), Set.of());
+    candidate.probeNewSinks();
+    return candidate.hasSameSources() ? candidate : candidate.surveySources(metadata);
+  }
+
+  /** Blocks. */
+  Candidate surveySources(ClusterMetadata metadata) throws IOException {
+    return new Candidate(
+        job,
+        previous,
+        previousJob,
+        Optional.of(SourceSurvey.surveySources(job.sources(), metadata)),
+        MetadataQueries.indexBySplit(metadata.getInput()).keySet());
+  }
+
+  /** The survey can lack a split that the running job has discovered or renamed since. */
+  boolean isSurveyOutdated(ClusterMetadata metadata) {
+    return survey.isPresent()
+        && !surveyedSplits.equals(MetadataQueries.indexBySplit(metadata.getInput()).keySet());
+  }
+
+  /** The jar's name is unique, so a return to an earlier jar also gets a new fingerprint. */
+  private static String computeFingerprint(JobCode code) {
+    byte[] content = (code.getJarName() + code.getJarSha256()).getBytes(UTF_8);
+    return HexFormat.of().formatHex(JobJars.createDigest().digest(content));
+  }
+
+  /** A source whose connector the job supplies can read other data in the new job. */
+  private boolean hasSameSources() {
+    Map<String, String> uris = job.code().getSourceUrisMap();
+    return previousJob.isPresent()
+        && previousJob.get().sources().keySet().equals(job.sources().keySet())
+        && job.sources().keySet().stream()
+            .allMatch(
+                name ->
+                    uris.containsKey(name)
+                        && uris.get(name)
+                            .equals(previousJob.get().code().getSourceUrisMap().get(name)));
+  }
+
+  /** An unreachable sink of the running job must not prevent a deployment, which may repair it. */
+  private void probeNewSinks() throws IOException {
+    Map<String, String> previousUris =
+        previousJob.map(JobDeployment::code).orElse(previous.getCode()).getSinkUrisMap();
+    for (Map.Entry<String, String> uri : job.code().getSinkUrisMap().entrySet()) {
+      if (!previousUris.containsValue(uri.getValue())) {
+        AccessProbe probe = requireNonNull(job.sinks().getSinks().get(uri.getKey())).createProbe();
+        try {
+          probe.checkAccess();
+        } catch (IOException e) {
+          throw new IOException(
+              "Cannot reach sink %s at %s: %s"
+                  .formatted(uri.getKey(), uri.getValue(), Failures.describeFailure(e)),
+              e);
+        } finally {
+          probe.closeConnections();
+        }
+      }
+    }
+  }
+}
