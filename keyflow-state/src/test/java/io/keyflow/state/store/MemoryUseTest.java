@@ -112,7 +112,7 @@ class MemoryUseTest {
     try (var neighbor = new TestStore(1)) {
       for (int index = 0; index < 20_000; index++) {
         neighbor.addElement("key-" + index, TestStore.VALUE, "n".repeat(2_000));
-        test.addElement("key-" + index, TestStore.VALUE, "v".repeat(3_000));
+        test.addElement("key-" + index, TestStore.VALUE, "v".repeat(2_996));
       }
     }
 
@@ -121,7 +121,7 @@ class MemoryUseTest {
     assertThat(Allocator.INSTANCE.getResidentBytes() - initialBytes)
         .isLessThan(test.store.getStatistics().allocatedBytes() + 10_000_000);
     assertThat(KeyModel.readFrom(test.beginTransaction("key-19999")).value())
-        .containsExactly("v".repeat(3_000));
+        .containsExactly("v".repeat(2_996));
   }
 
   private void fillLists(int firstKey, int keyCount, int elementLength) {
