@@ -1,13 +1,18 @@
 package io.keyflow.testkit;
 
+import static java.util.stream.Collectors.toMap;
+import static java.util.stream.Collectors.toSet;
+
 import io.keyflow.api.evolution.JobSchema;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 
 /** An immutable copy of a harness's state, timers, watermarks and output. */
 public final class HarnessCheckpoint {
   final JobSchema schema;
-  final List<byte[]> stageBlocks;
+  final Map<String, byte[]> blocksByStage;
+  final Set<String> stagesWithHeldEvents;
   final Map<String, Long> sourceWatermarks;
   final long timeMillis;
   final List<RecordRouter.SinkRecord> outputRecords;
@@ -15,13 +20,19 @@ public final class HarnessCheckpoint {
 
   HarnessCheckpoint(
       JobSchema schema,
-      List<byte[]> stageBlocks,
+      List<StageRunner<?>> stages,
       Map<String, Long> sourceWatermarks,
       long timeMillis,
       RecordRouter router) {
     this.timeMillis = timeMillis;
     this.schema = schema;
-    this.stageBlocks = stageBlocks;
+    this.blocksByStage =
+        stages.stream().collect(toMap(StageRunner::getName, StageRunner::takeSnapshot));
+    this.stagesWithHeldEvents =
+        stages.stream()
+            .filter(stage -> !stage.listFailedItems().isEmpty())
+            .map(StageRunner::getName)
+            .collect(toSet());
     this.sourceWatermarks = Map.copyOf(sourceWatermarks);
     this.outputRecords = List.copyOf(router.getOutputRecords());
     this.rejectedRecords = List.copyOf(router.getRejectedRecords());

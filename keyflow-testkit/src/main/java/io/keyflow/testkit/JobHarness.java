@@ -11,8 +11,9 @@ import io.keyflow.api.JobBuilder;
 import io.keyflow.api.codec.ByteWriter;
 import io.keyflow.api.connector.RecordAttributes;
 import io.keyflow.api.evolution.IncompatibleSchemaException;
-import io.keyflow.api.evolution.JobMigration;
+import io.keyflow.api.evolution.JobComparison;
 import io.keyflow.api.evolution.JobSchema;
+import io.keyflow.api.evolution.Removals;
 import io.keyflow.api.format.TopicRecord;
 import io.keyflow.api.graph.Edge;
 import io.keyflow.api.graph.JobGraph;
@@ -59,6 +60,7 @@ public final class JobHarness implements AutoCloseable {
   private final List<StageRunner<?>> stages = new ArrayList<>();
   private final Map<String, Long> sourceWatermarks = new HashMap<>();
   private final Map<String, TableRows<?>> tables = new HashMap<>();
+  private JobSchema schema;
   private long timeMillis = START_TIME.toEpochMilli();
   private long nextOffset;
   private int maxRecordBytes = SourceRecordProcessor.DEFAULT_MAX_RECORD_BYTES;
@@ -70,6 +72,7 @@ public final class JobHarness implements AutoCloseable {
 
   public JobHarness(Job job, Map<String, String> parameters) {
     graph = JobBuilder.buildGraph(job, parameters);
+    schema = JobSchema.of(graph);
     // Another instance of a job counts as an upgrade.
     String jobFingerprint = Objects.toIdentityString(job) + new TreeMap<>(parameters);
     router = new RecordRouter(graph);
@@ -281,12 +284,16 @@ public final class JobHarness implements AutoCloseable {
   }
 
   public HarnessCheckpoint takeCheckpoint() {
-    return new HarnessCheckpoint(
-        JobSchema.of(graph),
-        stages.stream().map(StageRunner::takeSnapshot).toList(),
-        sourceWatermarks,
-        timeMillis,
-        router);
+    return new HarnessCheckpoint(schema, stages, sourceWatermarks, timeMillis, router);
+  }
+
+  /**
+   * Returns what {@code keyflow deploy --check} reports about the state if this job replaces that
+   * of {@code checkpoint}. It changes nothing.
+   */
+  public JobComparison compareWith(HarnessCheckpoint checkpoint, Removals removals) {
+    return JobComparison.compare(
+        checkpoint.schema, JobSchema.of(graph), removals, checkpoint.stagesWithHeldEvents);
   }
 
   /**
@@ -297,12 +304,16 @@ public final class JobHarness implements AutoCloseable {
    * @throws IncompatibleSchemaException if the state cannot be converted; nothing has changed then
    */
   public void restoreCheckpoint(HarnessCheckpoint checkpoint) {
-    var _ = JobMigration.plan(checkpoint.schema, JobSchema.of(graph));
+    restoreCheckpoint(checkpoint, Removals.NONE);
+  }
+
+  /** Like {@link #restoreCheckpoint(HarnessCheckpoint)}, and may drop stages and states. */
+  public void restoreCheckpoint(HarnessCheckpoint checkpoint, Removals removals) {
+    schema = compareWith(checkpoint, removals).requireSchema();
     for (int index = 0; index < stages.size(); index++) {
-      stages
-          .get(index)
-          .restoreSnapshot(
-              checkpoint.schema.stages().get(index), checkpoint.stageBlocks.get(index));
+      StageRunner<?> stage = stages.get(index);
+      stage.restoreSnapshot(
+          schema.stages().get(index), checkpoint.blocksByStage.get(stage.getName()));
     }
     sourceWatermarks.replaceAll(
         (name, _) -> checkpoint.sourceWatermarks.getOrDefault(name, Long.MIN_VALUE));

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.keyflow.api.codec.ByteWriter;
+import io.keyflow.api.evolution.JobSchema;
 import io.keyflow.api.evolution.StageSchema;
 import io.keyflow.api.graph.StageNode;
 import io.keyflow.api.graph.View;
@@ -12,31 +13,35 @@ import io.keyflow.operators.KeyedOperatorFactory;
 import io.keyflow.operators.call.CallGuard;
 import io.keyflow.operators.held.HeldEventDescription;
 import io.keyflow.operators.held.HeldEvents;
+import io.keyflow.operators.record.OperatorOutput;
 import io.keyflow.operators.view.ViewReader;
 import io.keyflow.state.DetachedKeyGroup;
 import io.keyflow.state.SnapshotMode;
 import io.keyflow.state.StateSnapshot;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 
 /** Drives one stage's operator synchronously. */
 final class StageRunner<O> implements AutoCloseable {
   private final StageNode<O> stage;
   private final ByteWriter inputBatch;
-  private final KeyedOperatorFactory<O> factory;
-  private final KeyedOperator operator;
-  private final ViewReader viewReader;
+  private final OperatorOutput<O> output;
+  private final String jobFingerprint;
+  private StageSchema schema;
+  private KeyedOperatorFactory<O> factory;
+  private KeyedOperator operator;
+  private ViewReader viewReader;
   private long checkpointId;
 
   StageRunner(StageNode<O> stage, int stageIndex, RecordRouter router, String jobFingerprint) {
     this.stage = stage;
     this.inputBatch = router.getInputBatch(stageIndex);
-    this.factory = new KeyedOperatorFactory<>(stage, 0);
-    this.operator =
-        factory.createOperator(router.createOutput(stage), new CallGuard(), jobFingerprint);
-    this.viewReader = operator.createViewReader();
-    operator.rollBack(checkpointId);
-    operator.adoptKeyGroup(factory.createDetachedKeyGroup(RecordRouter.KEY_GROUP));
+    this.output = router.createOutput(stage);
+    this.jobFingerprint = jobFingerprint;
+    createOperator(StageSchema.of(stage));
+    restoreSnapshot(schema, null);
   }
 
   /**
@@ -60,6 +65,10 @@ final class StageRunner<O> implements AutoCloseable {
               || getHeldEvents().applyNextItem() != HeldEvents.Outcome.IDLE
               || operator.runMaintenance();
     }
+  }
+
+  String getName() {
+    return stage.name();
   }
 
   /** Expires the keys whose TTL has ended by {@code timeMillis}. */
@@ -107,10 +116,17 @@ final class StageRunner<O> implements AutoCloseable {
     }
   }
 
-  void restoreSnapshot(StageSchema storedSchema, byte[] block) {
-    try (DetachedKeyGroup keyGroup =
-        factory.planRestore(storedSchema).apply(RecordRouter.KEY_GROUP)) {
-      keyGroup.applyBlock(checkpointId, block, 0, block.length);
+  /** {@code block} is null for a stage that the checkpoint lacks. */
+  void restoreSnapshot(StageSchema restoredSchema, byte @Nullable [] block) {
+    // Equal schemas can differ in the renames that they declare.
+    if (!Arrays.equals(encodeSchema(restoredSchema), encodeSchema(schema))) {
+      operator.close();
+      createOperator(restoredSchema);
+    }
+    try (DetachedKeyGroup keyGroup = factory.createDetachedKeyGroup(RecordRouter.KEY_GROUP)) {
+      if (block != null) {
+        keyGroup.applyBlock(checkpointId, block, 0, block.length);
+      }
       operator.rollBack(checkpointId);
       operator.dropKeyGroup(RecordRouter.KEY_GROUP);
       operator.adoptKeyGroup(keyGroup);
@@ -121,5 +137,16 @@ final class StageRunner<O> implements AutoCloseable {
   @Override
   public void close() {
     operator.close();
+  }
+
+  private static byte[] encodeSchema(StageSchema stageSchema) {
+    return new JobSchema(List.of(stageSchema)).toBytes();
+  }
+
+  private void createOperator(StageSchema newSchema) {
+    schema = newSchema;
+    factory = new KeyedOperatorFactory<>(stage, newSchema, 0);
+    operator = factory.createOperator(output, new CallGuard(), jobFingerprint);
+    viewReader = operator.createViewReader();
   }
 }

@@ -78,10 +78,15 @@ final class Manifests {
       Manifest base,
       List<CheckpointObject> newObjects,
       long deltaBaseId) {
+    JobSchema schema = JobSchema.fromBytes(manifest.getJob().getSchema().toByteArray());
     Set<String> stages = new HashSet<>();
-    JobSchema.fromBytes(manifest.getJob().getSchema().toByteArray())
-        .stages()
-        .forEach(stage -> stages.add(stage.name()));
+    schema.stages().forEach(stage -> stages.add(stage.name()));
+    if (base.getObjectsCount() > 0) {
+      // An added stage can have the name of one that was dropped after the base.
+      schema
+          .listStagesAbsentFrom(JobSchema.fromBytes(base.getJob().getSchema().toByteArray()))
+          .forEach(stages::remove);
+    }
     manifest.addAllObjects(
         BlockChains.appendObjects(base.getObjectsList(), newObjects, deltaBaseId, stages));
   }
