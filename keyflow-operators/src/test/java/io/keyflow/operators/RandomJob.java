@@ -68,7 +68,7 @@ record RandomJob(List<State> states, int nextId) {
     }
     for (String name : List.of("a", "b", "c", "d", "e")) {
       if (random.nextInt(3) == 0 && states.stream().noneMatch(state -> state.name().equals(name))) {
-        Kind kind = Kind.values()[random.nextInt(3)];
+        Kind kind = List.of(Kind.VALUE, Kind.LIST, Kind.MAP).get(random.nextInt(3));
         List<Field> fields = List.of(new Field(id++, "x", List.of()));
         next.add(new State(id++, name, kind, kind == Kind.LIST ? 3 : 1, fields, List.of("K", "L")));
       }

@@ -100,6 +100,7 @@ final class CodecResolver {
     }
     enclosingRecords.remove(type);
     JsonNames.checkNames(type);
+    RecordField.checkFormerNames(type.getSimpleName(), fields);
     JobRecords.registerRecord(type);
     return RecordCodecFactory.load().createCodec(type, fields);
   }

@@ -36,7 +36,6 @@ abstract class RecordCodec<T> implements Codec<T> {
             Schema.Kind.RECORD,
             fields.stream().map(RecordField::getName).toList(),
             fields.stream().map(RecordField::getSchema).toList());
-    RecordField.checkFormerNames(typeName, schema);
     names = new NameTable(schema.names());
     hasImmutableValues = fields.stream().allMatch(field -> field.codec().hasImmutableValues());
     codecs = fields.stream().map(RecordField::codec).toArray(Codec<?>[]::new);

@@ -28,11 +28,11 @@ record RecordField(RecordComponent component, Codec<Object> codec) {
             List.of(renamed.value()));
   }
 
-  /** Throws unless each present or former name in {@code record} identifies one field. */
-  static void checkFormerNames(String typeName, Schema record) {
-    Set<String> names = new HashSet<>(record.names());
-    for (Schema field : record.children()) {
-      for (String formerName : field.formerNames()) {
+  /** Throws unless each present or former name identifies one of a record's {@code fields}. */
+  static void checkFormerNames(String typeName, List<RecordField> fields) {
+    Set<String> names = new HashSet<>(fields.stream().map(RecordField::getName).toList());
+    for (RecordField field : fields) {
+      for (String formerName : field.getSchema().formerNames()) {
         if (!names.add(formerName)) {
           throw new IllegalArgumentException(
               "@RenamedFrom(\"%s\") in %s repeats a name of that record's fields. To reuse a name, deploy the rename first, and then remove the annotation."

@@ -76,6 +76,24 @@ class BlockFormatTest {
   }
 
   @Test
+  void convertsOnlyTheOlderElementsOfTheStoredSample() {
+    var laterFactory = new StoreFactory(TakeOverTest.createLayout(1), 1);
+    var keys = new ArrayList<KeyModel>();
+    try (DetachedKeyGroup group = laterFactory.createDetachedKeyGroup(300)) {
+      applyBlock(group, readSample("v3-versions"));
+      laterFactory.visitContents(
+          group,
+          key -> keys.add(KeyModel.decodeSlots(key.elementsBySlot()::get)),
+          _ -> {},
+          _ -> {});
+    }
+
+    assertThat(keys)
+        .containsExactly(
+            new KeyModel(List.of("v"), List.of("x+", "y"), Map.of("k", "w+"), Map.of()));
+  }
+
+  @Test
   void namesTheCauseOfARejection() {
     byte[] newerVersion = BASE.clone();
     newerVersion[0] = 4;

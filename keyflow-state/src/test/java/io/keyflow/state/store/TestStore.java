@@ -40,9 +40,9 @@ final class TestStore implements AutoCloseable {
   @SuppressWarnings("ArrayRecordComponent")
   record Block(long checkpointId, int keyGroup, boolean isSelfContained, byte[] bytes) {}
 
-  final StoreFactory factory;
+  StoreFactory factory;
   private final Map<String, Long> probeHints = new HashMap<>();
-  final KeyedStore store;
+  KeyedStore store;
   final int keyGroupCount;
   private final List<Block> completedBlocks = new ArrayList<>();
   private List<Block> pendingBlocks = List.of();
@@ -62,6 +62,11 @@ final class TestStore implements AutoCloseable {
     factory = new StoreFactory(layout, 42);
     store = new KeyedStore(factory, minUndoLimitBytes, limits);
     recoverState();
+  }
+
+  void takeOver(StateLayout layout) {
+    factory = factory.createSuccessor(layout);
+    store = factory.takeOver(store);
   }
 
   int getKeyGroup(String key) {

@@ -12,18 +12,18 @@ import io.keyflow.api.codec.JsonName;
 import io.keyflow.api.codec.JsonNumber;
 import io.keyflow.api.codec.JsonWriter;
 import io.keyflow.api.codec.Omittable;
-import io.keyflow.api.state.ListStateDescriptor;
-import io.keyflow.api.state.MapStateDescriptor;
+import io.keyflow.api.codec.RenamedFrom;
 import io.keyflow.api.state.StateDescriptor;
 import io.keyflow.api.state.ValueStateDescriptor;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 
-class JobMigrationTest {
+class ValueConverterTest {
   enum OldStatus {
     ARRIVED,
     DELIVERED
@@ -70,6 +70,9 @@ class JobMigrationTest {
   record OptionalCounter(@Nullable Long count) {}
 
   record CounterWithStatus(long count, NewStatus status) {}
+
+  private static final String RENAMED =
+      "\14RECORD\1\12total\1\16RENAMED\1\12count\20OPTIONAL\0\1\10LONG\0\0";
 
   @Test
   void rendersStoredBytesFromSchemaAlone() {
@@ -124,23 +127,11 @@ class JobMigrationTest {
     var stored =
         new OldParcel(-7, stops, Map.of("west", stops), JsonNumber.parse("1e2"), "fragile");
     var reduced = new ByteWriter(0);
-    planMigration(
-            List.of(declareValue("s", OldParcel.class)),
-            List.of(declareValue("s", ReducedParcel.class)))
-        .states()
-        .getFirst()
-        .valueConverter()
+    createConverter(OldParcel.class, ReducedParcel.class)
         .convert(new ByteReader(CodecFixtures.encode(Codecs.of(OldParcel.class), stored)), reduced);
-    StageMigration migration =
-        planMigration(
-            List.of(declareValue("s", ReducedParcel.class)),
-            List.of(declareValue("s", NewParcel.class)));
     var output = new ByteWriter(0);
 
-    migration
-        .states()
-        .getFirst()
-        .valueConverter()
+    createConverter(ReducedParcel.class, NewParcel.class)
         .convert(new ByteReader(reduced.toByteArray()), output);
 
     var expectedStops =
@@ -148,7 +139,6 @@ class JobMigrationTest {
             new NewStop(NewStatus.ARRIVED, Optional.empty(), "YYC"),
             new NewStop(NewStatus.DELIVERED, Optional.empty(), "YVR"));
     var expectedDefaults = new Defaults(false, 0, 0, "", JsonNumber.parse("0"), List.of());
-    assertThat(migration.isIdentity()).isFalse();
     assertThat(CodecFixtures.decode(Codecs.of(NewParcel.class), output.toByteArray()))
         .isEqualTo(
             new NewParcel(
@@ -160,43 +150,12 @@ class JobMigrationTest {
   }
 
   @Test
-  void matchesStatesByName() {
-    StateDescriptor first = declareValue("first", Counter.class);
-    StateDescriptor second = new MapStateDescriptor<>("second", Codecs.LONG, Codecs.STRING);
-
-    assertThat(planMigration(List.of(first, second), List.of(first, second)).isIdentity()).isTrue();
-    assertThat(
-            planMigration(
-                    List.of(first, second),
-                    List.of(second, declareValue("added", Long.class), first))
-                .states())
-        .extracting(StageMigration.StateMigration::currentStateIndex)
-        .containsExactly(2, 0);
-  }
-
-  @Test
   void rejectsTypeChangesThatLoseData() {
     assertTypeRejected(Counter.class, NarrowedCounter.class, "stage/s.count: type long became int");
     assertTypeRejected(OptionalCounter.class, Counter.class, "type optional<long> became long");
     assertTypeRejected(Counter.class, RenamedCounter.class, "@RenamedFrom(\"count\")");
     assertTypeRejected(Counter.class, CounterWithStatus.class, "Make it @Nullable");
     assertTypeRejected(NewStatus.class, OldStatus.class, "enum constant LOST was removed");
-  }
-
-  @Test
-  void rejectsStructureChangesThatLoseData() {
-    StateDescriptor list = new ListStateDescriptor<>("s", Codecs.LONG, 32);
-
-    assertStateRejected(list, declareValue("other", Long.class), "this state would be lost");
-    assertStateRejected(list, declareValue("s", Long.class), "LIST state became VALUE state");
-    assertStateRejected(list, new ListStateDescriptor<>("s", Codecs.LONG, 31), "at least 32");
-    assertStateRejected(
-        new MapStateDescriptor<>("s", Codecs.LONG, Codecs.LONG),
-        new MapStateDescriptor<>("s", Codecs.STRING, Codecs.LONG),
-        "map key type");
-    assertThatThrownBy(
-            () -> JobMigration.plan(createSchema(List.of(list)), new JobSchema(List.of())))
-        .hasMessageContaining("the stored stages are [stage]");
   }
 
   @Test
@@ -210,18 +169,26 @@ class JobMigrationTest {
     String state = "\1\12stage\1\2s\12VALUE\0\14RECORD\1\12count\1\10LONG\0\0\0";
     assertThat(new String(schema, UTF_8)).isEqualTo("\2" + state + "\0\0\0\0\0");
     assertThat(JobSchema.fromBytes(("\1" + state).getBytes(UTF_8)).toBytes()).isEqualTo(schema);
+    assertThat(new String(evolveToRenamedOptional(JobSchema.fromBytes(schema)).toBytes(), UTF_8))
+        .isEqualTo(
+            "\2\1\12stage\1\2s\12VALUE\0"
+                + RENAMED
+                + "\0\0\1\14RECORD\1\12count\1\10LONG\0\0"
+                + RENAMED
+                + "\0\0\0");
     assertThat(HexFormat.of().formatHex(value)).isEqualTo("01d704000000000000f03f0500c3a942010261");
+  }
+
+  private static JobSchema evolveToRenamedOptional(JobSchema stored) {
+    record Total(@RenamedFrom("count") @Nullable Long total) {}
+    return JobComparison.compare(
+            stored, createSchema(List.of(declareValue("s", Total.class))), Removals.NONE, Set.of())
+        .requireSchema();
   }
 
   private static void assertTypeRejected(
       Class<?> storedType, Class<?> currentType, String expectedMessage) {
-    assertStateRejected(
-        declareValue("s", storedType), declareValue("s", currentType), expectedMessage);
-  }
-
-  private static void assertStateRejected(
-      StateDescriptor stored, StateDescriptor current, String expectedMessage) {
-    assertThatThrownBy(() -> planMigration(List.of(stored), List.of(current)))
+    assertThatThrownBy(() -> createConverter(storedType, currentType))
         .isInstanceOf(IncompatibleSchemaException.class)
         .hasMessageContaining(expectedMessage);
   }
@@ -230,12 +197,9 @@ class JobMigrationTest {
     return new ValueStateDescriptor<>(name, Codecs.of(type));
   }
 
-  private static StageMigration planMigration(
-      List<StateDescriptor> stored, List<StateDescriptor> current) {
-    return JobMigration.plan(
-            JobSchema.fromBytes(createSchema(stored).toBytes()), createSchema(current))
-        .stages()
-        .getFirst();
+  private static ValueConverter createConverter(Class<?> storedType, Class<?> currentType) {
+    return ValueConverter.create(
+        "stage/s", Codecs.of(storedType).getSchema(), Codecs.of(currentType).getSchema());
   }
 
   private static JobSchema createSchema(List<StateDescriptor> states) {
