@@ -68,3 +68,8 @@ On real processes with 4 cores of a loaded machine, one run each:
 The differential check of fallbacks compares every key's log of calls before and after the fault. It was written for the replay clocks, so it keeps 8 s or more of input unsaved, by a long `checkpoint.save-interval` or a store outage.
 In that form it still reports what T3 permits: later processing times, timeouts that come later or never, and keys that an event renews instead of following their expiry. Its two patterns of timers that are deleted in time differ in nothing but those times.
 With the default interval, and a fault that follows the next saved checkpoint, all keys were equal in all 13 rounds of its six variants.
+
+## Timers that waited for a failing source without end
+
+A wait for credit does not count toward `source.max-timer-delay`, and only a successful step ended that wait. If an attempt's first step had no credit yet and every later one failed to read,
+timers waited until the source worked again. The test's one seed had missed it; it showed when another pace of flushes changed the random draws. 14 of 30 seeds failed, and none does now that a failed step ends the wait too.

@@ -30,7 +30,7 @@ class DataflowTimerRecoveryTest {
   private static final long WITH_STATE = 10;
   private static final long WITHOUT_STATE = -1;
 
-  private final TestCluster cluster = new TestCluster(2, 1);
+  private TestCluster cluster = new TestCluster(2, 1);
   private boolean isFirstStageFailing;
   private Duration callCost = Duration.ZERO;
 
@@ -180,6 +180,16 @@ class DataflowTimerRecoveryTest {
     runForSeconds(5);
     assertThat(readTimeouts()).containsExactly(WITH_STATE, WITH_STATE);
     assertThat(describeWaits()).doesNotContain("timers of stage");
+  }
+
+  /** The seed decides whether the source's first step of the attempt finds credit. */
+  @ParameterizedTest
+  @ValueSource(longs = {2, 3, 4, 5, 6, 7, 8, 9})
+  void stopsWaitingForAFailingSourceThatFirstLackedCredit(long seed) {
+    cluster.close();
+    cluster = new TestCluster(2, seed);
+
+    delaysTimersForABoundedTimeThatTheStatusNames("failing source");
   }
 
   @ParameterizedTest

@@ -180,7 +180,7 @@ final class SourceEpoch<T> {
     }
   }
 
-  /** Follows each step that has not failed. */
+  /** Follows each step, also a failed one, which ends an earlier step's wait for credit. */
   void recordBackpressure() {
     stalls.endStep(
         !output.hasCredit() || output.getPauseRequest().includesRequest(PauseRequest.RETRIES),

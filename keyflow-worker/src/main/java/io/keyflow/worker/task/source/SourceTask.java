@@ -341,6 +341,9 @@ public final class SourceTask<T> extends MailboxTask implements HeldEventHandler
         LOG.warn("Cannot read source '{}'; retrying: {}", sourceName, e.getMessage());
       }
       status.setReadFailure(e);
+      if (current != null) {
+        current.recordBackpressure();
+      }
       return RETRY_DELAY_NANOS;
     } catch (RuntimeException e) {
       String message = "The connector of source '%s' failed: %s".formatted(sourceName, e);
