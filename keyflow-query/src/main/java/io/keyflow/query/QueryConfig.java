@@ -26,11 +26,6 @@ public record QueryConfig(
                 "Asks Linux 6.12 or later to run a query thread as soon as it wakes up, ahead of busy threads.")
         boolean shortTimeSlice,
     @Setting(
-            defaultValue = "true",
-            description =
-                "Keeps data processing off a quarter of the cores, so that a query finds an idle one. It needs Linux and 4 cores, and ends during a recovery and while over two thirds of the cores are busy.")
-        boolean reserveCores,
-    @Setting(
             defaultValue = "10000",
             description =
                 "Open RESP and HTTP connections per node. A further one replaces an idle one, or else gets a retryable error.")

@@ -9,7 +9,6 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.concurrent.Executor;
-import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 
@@ -88,13 +87,6 @@ public interface NodeEnvironment {
    * Repeated calls leave the tasklets at least a third of the time.
    */
   default void pauseTasklets(Duration duration) {}
-
-  /**
-   * Keeps tasklets, blocking calls and the threads of {@link #createTransport} off some cores while
-   * {@code isServing} holds and the machine can spare them. {@link #measureCpuContention} samples
-   * the load for that.
-   */
-  default void reserveQueryCores(BooleanSupplier isServing) {}
 
   /** Makes every transport refuse the nodes of other clusters. Empty text means unknown. */
   default void bindCluster(String clusterId) {}

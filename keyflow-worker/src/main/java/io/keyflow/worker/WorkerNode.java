@@ -83,9 +83,6 @@ public final class WorkerNode implements AutoCloseable {
             environment.getMeterRegistry(),
             controller.getQueryBackend(),
             List.of());
-    if (queryConfig.reserveCores()) {
-      environment.reserveQueryCores(controller.getQueryBackend()::isReady);
-    }
     queryServer.setStarvationListener(
         period -> {
           // A worker that refuses queries needs its cores for the replay.

@@ -24,7 +24,6 @@ import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ThreadFactory;
-import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
@@ -45,7 +44,6 @@ public final class ProcessEnvironment implements NodeEnvironment {
   private final EventLog eventLog;
   private final MeterRegistry meterRegistry;
   private volatile @Nullable SharedEventLoop sharedLoop;
-  private volatile @Nullable CoreReservation coreReservation;
   private volatile String clusterId = "";
   private volatile Supplier<List<CredentialWarning>> credentialWarnings = List::of;
 
@@ -103,10 +101,6 @@ public final class ProcessEnvironment implements NodeEnvironment {
 
   @Override
   public CpuContention measureCpuContention(boolean includesCoreWait) {
-    CoreReservation reservation = coreReservation;
-    if (reservation != null) {
-      reservation.sampleLoad();
-    }
     return contentionSampler.measureContention(includesCoreWait, getClock().getElapsedNanos());
   }
 
@@ -124,24 +118,19 @@ public final class ProcessEnvironment implements NodeEnvironment {
 
   @Override
   public Executor getBlockingExecutor() {
-    return task -> blockingThreads.execute(FatalErrors.guardTask(() -> {
-confineCurrentThread();
-task.run();
-}));
+    return task -> blockingThreads.execute(FatalErrors.guardTask(task));
   }
 
   @Override
   public Tasklet.Handle startTasklet(String name, Tasklet tasklet) {
-    var thread = new TaskletThread(name, tasklet, taskletPause, () -> sharedLoop, this::confineCurrentThread);
+    var thread = new TaskletThread(name, tasklet, taskletPause, () -> sharedLoop);
     thread.start();
     return thread;
   }
 
   @Override
   public Transport createTransport(String name) {
-    NettyTransport transport = createNettyTransport(name);
-    transport.getEventLoop().setIterationListener(this::confineCurrentThread);
-    return transport;
+    return createNettyTransport(name);
   }
 
   @Override
@@ -177,7 +166,7 @@ task.run();
 
   @Override
   public Transport createControlTransport(String name) {
-    Transport transport = createNettyTransport(name);
+    Transport transport = createTransport(name);
     transport.getScheduler().execute(ThreadScheduling::requestShortSlice);
     return transport;
   }
@@ -192,22 +181,6 @@ task.run();
   @Override
   public void pauseTasklets(Duration duration) {
     taskletPause.startPause(duration);
-  }
-
-  @Override
-  public void reserveQueryCores(BooleanSupplier isServing) {
-    if (NativeFunctions.isLinux()
-        && processorCount >= CoreReservation.CORES_PER_RESERVED_CORE) {
-      coreReservation =
-          new CoreReservation(Path.of("/proc/stat"), new LinuxCoreAffinity(), isServing);
-    }
-  }
-
-  private void confineCurrentThread() {
-    CoreReservation reservation = coreReservation;
-    if (reservation != null) {
-      reservation.confineCurrentThread();
-    }
   }
 
   @Override

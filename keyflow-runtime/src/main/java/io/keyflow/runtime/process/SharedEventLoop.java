@@ -36,16 +36,10 @@ final class SharedEventLoop extends SingleThreadIoEventLoop {
   private final AtomicReference<@Nullable Step> runningStep = new AtomicReference<>();
   private volatile @Nullable Thread loopThread;
   private volatile boolean isShared;
-  private volatile Runnable iterationListener = () -> {};
 
   SharedEventLoop(ThreadFactory threadFactory, IoHandlerFactory handlers) {
     super(null, threadFactory, handlers);
     this.threadFactory = threadFactory;
-  }
-
-  /** Sets what the loop's thread runs before each wait for I/O. */
-  void setIterationListener(Runnable listener) {
-    iterationListener = listener;
   }
 
   boolean isShared() {
@@ -119,7 +113,6 @@ final class SharedEventLoop extends SingleThreadIoEventLoop {
   /** Returns when another thread has taken over. */
   private void runLoop() {
     do {
-      iterationListener.run();
       runIo();
       runAllTasks(TASK_QUANTUM_NANOS);
     } while (runSteps());

@@ -20,24 +20,17 @@ final class TaskletThread implements Tasklet.Handle {
   private final TaskletPause pause;
   private final Thread thread;
   private final Supplier<@Nullable SharedEventLoop> sharedLoop;
-  private final Runnable stepListener;
   private final StepLoad load = new StepLoad(System.nanoTime());
   private volatile boolean isOnSharedLoop;
   private volatile boolean wakeUpRequested;
   private volatile boolean stopped;
 
-  /**
-   * Creates a thread that has not started.
-   *
-   * @param sharedLoop returns null until the loop exists, which can be after the start
-   * @param stepListener runs before each step on the tasklet's own thread
-   */
+  /** {@code sharedLoop} returns null until the loop exists, which can be after this start. */
   TaskletThread(
       String name,
       Tasklet tasklet,
       TaskletPause pause,
-      Supplier<@Nullable SharedEventLoop> sharedLoop, Runnable stepListener) {
-    this.stepListener = stepListener;
+      Supplier<@Nullable SharedEventLoop> sharedLoop) {
     this.sharedLoop = sharedLoop;
     this.pause = pause;
     this.tasklet = tasklet;
@@ -52,7 +45,6 @@ final class TaskletThread implements Tasklet.Handle {
   private void runDutyCycle() {
     while (!stopped) {
       pause.awaitEnd();
-      stepListener.run();
       long waitNanos = runStep();
       // A step that blocks in a library can consume the park permit, so the flag is authoritative.
       if (waitNanos <= 0 || wakeUpRequested || stopped) {

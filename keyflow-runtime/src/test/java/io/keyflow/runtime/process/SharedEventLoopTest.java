@@ -53,7 +53,7 @@ class SharedEventLoopTest {
             }
           },
           new TaskletPause(System::nanoTime),
-          () -> loop, () -> {});
+          () -> loop);
 
   @BeforeEach
   void startSharing() {

@@ -33,7 +33,7 @@ class TaskletPauseTest {
               return Tasklet.WAIT_FOR_WAKE_UP;
             },
             pause,
-            () -> null, () -> {});
+            () -> null);
     nowNanos.set(PAUSE.toNanos());
     pause.startPause(PAUSE);
     thread.start();

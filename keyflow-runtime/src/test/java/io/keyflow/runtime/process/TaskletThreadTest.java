@@ -23,7 +23,7 @@ class TaskletThreadTest {
               return Tasklet.WAIT_FOR_WAKE_UP;
             },
             new TaskletPause(System::nanoTime),
-            () -> null, () -> {});
+            () -> null);
     thread.start();
     for (int index = 0; index < 2_000; index++) {
       pendingCount.lazySet(1);
