@@ -32,6 +32,7 @@ Each bug of 0.2.0 has a file of its own, which the table omits: `bug-NNN-*.md` b
 | Data plane | [kafka-source](kafka-source.md) | Reading without `KafkaConsumer`, fetch settings, recreated topics and lag |
 | | [position-validation](position-validation.md) | Truncated partitions, edited files, silent brokers and the sizes of input |
 | | [file-identity](file-identity.md) | Renamed, rotated, edited and deleted files: proof or refusal |
+| | [small-worker-threads](small-worker-threads.md) | What a lightly loaded worker costs, and one worker per machine |
 | | [worker-jvm](worker-jvm.md) | Heap size, pauses, compilation and an idle worker |
 | | [aot-cache](aot-cache.md) | Compilation in many small workers, and `keyflow train` |
 | | [memory-limit](memory-limit.md) | The default limit, pausing the input, and records in flight |
@@ -82,6 +83,7 @@ Each bug of 0.2.0 has a file of its own, which the table omits: `bug-NNN-*.md` b
 | | [query-scheduling](query-scheduling.md) | Prefetching, io_uring, slow views, and what the slowest 1% wait for |
 | | [query-isolation](query-isolation.md) | Views that never return, large reads, idle connections, epoll, and the worker that exited |
 | | [query-client](query-client.md) | How the Java client finds a new owner |
+| | [query-tail](query-tail.md) | Collector threads, reserved cores, and the cost of `history` |
 | | [small-worker-queries](small-worker-queries.md) | The cost of sparse queries and of reconnections |
 | | [client-limits](client-limits.md) | Bounding the memory and connections that clients can hold |
 | | [stock-clients](stock-clients.md) | Redis and HTTP clients through losses and handoffs |
