@@ -18,7 +18,7 @@ The runs with a p99 above 3.7 ms also had a higher freshness p99, in every confi
 | | Yes | 2.2, 2.2, 2.2 | 8.1, 7.8, 8.6 | |
 
 - **Four collector threads** gave a median p99.9 of 7.1 ms over their six runs, against 10.2. The ranges overlap. The workers' CPU time and the freshness did not change. On saturated cores the median pause
-  was 30-41 ms with three threads and 29-40 with one, and the longest 82 and 91. Recovery time was not measured. Small workers keep one thread.
+  was 30-41 ms with three threads and 29-40 with one, and the longest 82 and 91, but 162 with three during a preload. Recovery time was not measured. Small workers keep one thread.
 - **A larger young generation was the wrong guess.** In one cluster, a worker with 240 MB collected every 10 s instead of every 3, and copied the same 2.5 MB each time, so its collector took 0.6 ms/s instead of 1.8.
   But the p99.9 did not follow, perhaps because runs this short are dominated by the larger collections after the preload. It would also need `InitiatingHeapOccupancyPercent=25`, or old garbage grows to the young generation's size.
 - **Reserved cores gained nothing measurable.** The commit "Keep data threads off a quarter of the cores while the load permits" has them, and the next one removes them. Tasks, transports and blocking calls avoided
@@ -28,7 +28,7 @@ The runs with a p99 above 3.7 ms also had a higher freshness p99, in every confi
 ## What separates the figures from their floors
 
 - The benchmark's latency includes its generator's waits. Its p99 was 2.8 ms with almost no scans on a busy machine, so it may be unable to show 1 ms. Report the server's own share first, then try the reserved cores again.
-- A query allocates little: 6% of a small worker's allocation, half of it the view's own objects. A collection copies 2-4 MB at any rate and size. That is presumably what each barrier creates per key group and keeps
+- A query allocates little: 6% of a small worker's allocation, half of it the view's own objects. With about 5,000 key groups, a collection copies 2-3 MB at either size. That is presumably what each barrier creates per key group and keeps
   until the next snapshot. Keeping it in arrays or off the heap would shorten every pause.
 
 ## `history` in a pipeline

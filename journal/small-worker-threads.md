@@ -41,7 +41,7 @@ The plan was one thread for all data and no polling. The profile does not suppor
 So the cost follows the number of rounds, barriers, heartbeats and queries per process, and fewer of the first three cost freshness or recovery time. Not tried: confining each worker of a machine to one core while it is steady,
 so that its code stays in that core's cache. It needs an otherwise idle machine to measure.
 
-With 5 MB of state and the cache, a worker had 321 MB resident and a PSS of 256: the cache's shared pages 85, the heap 78, `malloc` memory about 50, the state pool 36, and compiled code and libraries about 40.
+With 10 MB of state and the cache, a worker had 321 MB resident and a PSS of 256: the cache's shared pages 85, the heap 78, `malloc` memory about 50, the state pool 36, and compiled code and libraries about 40.
 250 MB resident would need most of the heap's 40 MB young generation and of the pool's reserve.
 
 ## One worker per machine
