@@ -12,11 +12,15 @@ import io.keyflow.coordinator.status.WaitReason;
 import io.keyflow.protocol.control.Assignment;
 import io.keyflow.protocol.id.AttemptId;
 import io.keyflow.protocol.manifest.JobDescriptor;
+import io.keyflow.runtime.config.RecoveryConfig;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 
 /**
  * Reacts to suspected, hung and unreachable members and to failed attempts. Confined to the control
@@ -29,8 +33,7 @@ final class FailureRecovery {
   private final Membership membership;
   private final HealthMonitor health;
   private final AttemptLauncher launcher;
-  private final PauseTimeouts pauseTimeouts;
-  private final EvictionPolicy evictionPolicy;
+  private final SuspectMonitor suspects;
   private final RestartPolicy restartPolicy;
   private final JobStarter starter;
   private AttemptId detectionAttempt = NO_DETECTION;
@@ -48,13 +51,7 @@ final class FailureRecovery {
     this.membership = membership;
     this.health = health;
     this.launcher = launcher;
-    this.pauseTimeouts =
-        new PauseTimeouts(
-            context,
-            membership,
-            discoveries,
-            () -> launcher.planPromotions(listUnsuspectedMembers()).isPresent());
-    this.evictionPolicy = new EvictionPolicy(context, membership, followerViews, pauseTimeouts);
+    this.suspects = new SuspectMonitor(context, membership, followerViews, discoveries);
     this.restartPolicy = new RestartPolicy(context, membership);
     this.starter = starter;
   }
@@ -82,26 +79,22 @@ final class FailureRecovery {
 
   private Decision decideNextAttempt(
       Optional<RestartPolicy.Failure> failure, Optional<WorkerFault> fault) {
-    boolean isEvictionDue = evictionPolicy.isEvictionDue();
-    if (evictionPolicy.isMajoritySilent() && !isEvictionDue) {
-      if (!evictionPolicy.isMajoritySilenceLasting()) {
-        return Decision.NONE;
-      }
-      return Decision.waitFor(
-          new WaitReason(
-              WaitReason.Code.MOST_WORKERS_SILENT,
-              "%d of %d workers are silent (%s). They are evicted after recovery.majority-eviction-timeout."
-                  .formatted(
-                      membership.getSuspects().size(),
-                      membership.getMembers().size(),
-                      AttemptCause.formatNames(membership.getSuspects()))));
+    List<WorkerSession> workers = new ArrayList<>(membership.getMembers());
+    workers.removeAll(membership.getSuspects());
+    boolean isEvictionDue =
+        suspects.isEvictionDue(() -> launcher.planPromotions(workers).isPresent());
+    if (!isEvictionDue && suspects.isMajoritySilent()) {
+      return new Decision.Wait(describeMajoritySilence());
     }
-    List<WorkerSession> workers = listUnsuspectedMembers();
     if (workers.isEmpty()) {
       return decideJobStart(describeEviction());
     }
-    boolean isEvictionPending = !isEvictionDue && evictionPolicy.isWaitingForTimeout();
-    if (isEvictionPending && evictionPolicy.expectsFurtherSuspects()) {
+    // A closed connection ends the wait at once, so it needs no preview.
+    boolean isEvictionPending =
+        !isEvictionDue
+            && !membership.getSuspects().isEmpty()
+            && membership.getSuspects().stream().allMatch(WorkerSession::isConnected);
+    if (isEvictionPending && expectsFurtherSuspects(workers)) {
       return Decision.NONE;
     }
     fault.ifPresent(unhealthy -> workers.removeAll(unhealthy.workers()));
@@ -128,7 +121,6 @@ final class FailureRecovery {
     }
     if (isEvictionDue) {
       membership.recordEviction();
-      pauseTimeouts.recordEviction();
       return new Decision.Start(target.get(), job, describeEviction());
     }
     if (isEvictionPending) {
@@ -166,14 +158,39 @@ final class FailureRecovery {
             .map(FailureRecovery::describeBackoff));
   }
 
-  private List<WorkerSession> listUnsuspectedMembers() {
-    List<WorkerSession> workers = new ArrayList<>(membership.getMembers());
-    workers.removeAll(membership.getSuspects());
-    return workers;
+  /** A lost machine's workers are suspected in turn, and a plan for some of them is useless. */
+  private boolean expectsFurtherSuspects(List<WorkerSession> unsuspected) {
+    Duration spread = context.getConfig().lease().renewalInterval().multipliedBy(3).dividedBy(2);
+    Set<String> machines = new HashSet<>();
+    for (WorkerSession suspect : membership.getSuspects()) {
+      if (!context.getLoop().hasElapsed(suspect.getLiveness().getStateChangeNanos(), spread)) {
+        machines.add(suspect.getMachine());
+      }
+    }
+    return unsuspected.stream().anyMatch(member -> machines.contains(member.getMachine()));
+  }
+
+  /** Returns empty while a pause or a cold start can explain the silence. */
+  private Optional<WaitReason> describeMajoritySilence() {
+    RecoveryConfig config = context.getConfig().recovery();
+    Duration delay =
+        suspects.isJobStarting() ? config.unhealthyTimeout() : config.evictionTimeout();
+    long silentCount =
+        membership.getSuspects().stream()
+            .filter(suspect -> context.getLoop().hasElapsed(suspect.getSilenceStartNanos(), delay))
+            .count();
+    String message =
+        "%d of %d workers are silent (%s). They are evicted after recovery.majority-eviction-timeout."
+            .formatted(
+                membership.getSuspects().size(),
+                membership.getMembers().size(),
+                AttemptCause.formatNames(membership.getSuspects()));
+    return Optional.of(new WaitReason(WaitReason.Code.MOST_WORKERS_SILENT, message))
+        .filter(_ -> 2 * silentCount > membership.getMembers().size());
   }
 
   private Decision decideJobStart(AttemptCause cause) {
-    evictionPolicy.expectJobStart();
+    suspects.expectJobStart();
     return starter.decideStart(cause);
   }
 

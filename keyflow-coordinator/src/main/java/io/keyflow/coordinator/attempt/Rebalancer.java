@@ -7,6 +7,7 @@ import static java.util.stream.Collectors.toSet;
 
 import io.keyflow.coordinator.balance.LoadMonitor;
 import io.keyflow.coordinator.handoff.HandoffController;
+import io.keyflow.coordinator.health.EvictionTable;
 import io.keyflow.coordinator.health.HealthMonitor;
 import io.keyflow.coordinator.health.SourceAccess;
 import io.keyflow.coordinator.health.WorkerFault;
@@ -42,14 +43,6 @@ final class Rebalancer {
 
   /** More joining workers than this, rounded up to whole machines, need several handoffs. */
   private static final int JOIN_STEP_WORKER_COUNT = 64;
-
-  /** A slow worker that makes the job lag gets this many unhealthy timeouts for its handoff. */
-  private static final int STRAGGLER_TIMEOUT_COUNT = 3;
-
-  private static final int DEGRADED_MACHINE_TIMEOUT_COUNT = 12;
-
-  /** An eviction that would lose the replicated checkpoint waits this many times as long. */
-  private static final int FALLBACK_TIMEOUT_FACTOR = 5;
 
   private static final Duration MIN_EVICTION_LAG = Duration.ofSeconds(1);
 
@@ -111,7 +104,8 @@ final class Rebalancer {
       outageStartNanos = context.getNowNanos();
     }
     JobDescriptor job = context.getMetadata().getJob();
-    List<WorkerSession> draining = listOwners().stream().filter(membership::isDraining).toList();
+    List<WorkerSession> draining =
+        membership.listOwners().stream().filter(membership::isDraining).toList();
     List<WorkerSession> joining = findJoiningWorkers(job, !draining.isEmpty());
     String description = describeMove(straggler, draining, joining);
     if (description.isEmpty()) {
@@ -126,7 +120,7 @@ final class Rebalancer {
     if ((handoffs.isInProgress() || membership.expectsFurtherDrains()) && !needsAttempt) {
       return Decision.NONE;
     }
-    List<WorkerSession> workers = listOwners();
+    List<WorkerSession> workers = new ArrayList<>(membership.listOwners());
     if (!needsAttempt
         && straggler.isEmpty()
         && draining.isEmpty()
@@ -159,7 +153,7 @@ final class Rebalancer {
     if (promotions.isEmpty()
         && context.getConfig().checkpoint().backups()
         && MetadataQueries.isServing(context.getMetadata())
-        && !hasStragglerTimedOut(straggler, FALLBACK_TIMEOUT_FACTOR)) {
+        && !hasStragglerTimedOut(straggler, true)) {
       return handoffs.isInProgress()
           ? Decision.NONE
           : new Decision.HandOver(target.get(), description);
@@ -178,7 +172,7 @@ final class Rebalancer {
       return Optional.empty();
     }
     return launcher
-        .planSplitMoves(listOwners(), job)
+        .planSplitMoves(membership.listOwners(), job)
         .filter(target -> !target.equals(context.getAssignment()))
         .map(target -> new Decision.HandOver(target, description));
   }
@@ -241,7 +235,7 @@ final class Rebalancer {
       JobDescriptor job, List<WorkerSession> stable, Duration joinDelay) {
     joinDeadlineNanosByMachine
         .keySet()
-        .retainAll(stable.stream().map(Rebalancer::getMachine).collect(toSet()));
+        .retainAll(stable.stream().map(WorkerSession::getMachine).collect(toSet()));
     if (!MetadataQueries.isServing(context.getMetadata())) {
       return stable;
     }
@@ -250,7 +244,7 @@ final class Rebalancer {
     // A join that has begun stays pending, so that its failures are counted.
     membership
         .getJoiners()
-        .forEach(joiner -> joinDeadlineNanosByMachine.put(getMachine(joiner), nowNanos));
+        .forEach(joiner -> joinDeadlineNanosByMachine.put(joiner.getMachine(), nowNanos));
     Set<WorkerSession> stableWorkers = Set.copyOf(stable);
     Set<String> incompleteMachines =
         membership.listLiveNonMembers().stream()
@@ -259,22 +253,18 @@ final class Rebalancer {
                     !stableWorkers.contains(worker)
                         && (job.hasCode() || worker.canRunJob(job))
                         && !membership.isDraining(worker)
-                        && (!health.isQuarantined(worker) || health.isQuarantineEnding(worker)))
-            .map(Rebalancer::getMachine)
+                        && !health.isQuarantined(worker))
+            .map(WorkerSession::getMachine)
             .collect(toSet());
     List<WorkerSession> selected = new ArrayList<>();
     for (WorkerSession worker : stable) {
-      String machine = getMachine(worker);
+      String machine = worker.getMachine();
       if (nowNanos >= joinDeadlineNanosByMachine.computeIfAbsent(machine, _ -> deadlineNanos)
           || !incompleteMachines.contains(machine)) {
         selected.add(worker);
       }
     }
     return selected;
-  }
-
-  private static String getMachine(WorkerSession worker) {
-    return worker.getDescriptor().getMachine();
   }
 
   /** Returns the workers of as many whole machines as one handoff should add (S2). */
@@ -285,7 +275,7 @@ final class Rebalancer {
     List<WorkerSession> selected = new ArrayList<>();
     for (List<WorkerSession> machineWorkers :
         joining.stream()
-            .collect(groupingBy(Rebalancer::getMachine, TreeMap::new, toList()))
+            .collect(groupingBy(WorkerSession::getMachine, TreeMap::new, toList()))
             .values()) {
       if (selected.size() < JOIN_STEP_WORKER_COUNT) {
         selected.addAll(machineWorkers);
@@ -302,38 +292,22 @@ final class Rebalancer {
           && (hasDrain
               || straggler.isPresent()
               || !sourceAccess.describeMoves().isEmpty()
-              || isMemoryFull());
+              || membership.getMembers().stream()
+                  .anyMatch(member -> member.isWaitingFor(WaitCondition.Kind.KIND_MEMORY_FULL)));
     }
-    return hasStragglerTimedOut(straggler, 1);
+    return hasStragglerTimedOut(straggler, false);
   }
 
   /** A straggler can be too slow to hand over its state, and holds up the job meanwhile. */
-  private boolean hasStragglerTimedOut(Optional<WorkerFault> straggler, long timeoutFactor) {
-    int timeoutCount =
-        straggler.filter(fault -> fault.kind() == WorkerFault.Kind.DEGRADED_MACHINE).isPresent()
-            ? DEGRADED_MACHINE_TIMEOUT_COUNT
-            : STRAGGLER_TIMEOUT_COUNT;
+  private boolean hasStragglerTimedOut(Optional<WorkerFault> straggler, boolean needsStore) {
+    var table = new EvictionTable(context.getConfig().recovery());
     return straggler.isPresent()
         && membership.getJobLagMillis() >= MIN_EVICTION_LAG.toMillis()
         && context
             .getLoop()
             .hasElapsed(
                 stragglerStartNanos,
-                context
-                    .getConfig()
-                    .recovery()
-                    .unhealthyTimeout()
-                    .multipliedBy(timeoutFactor * timeoutCount));
-  }
-
-  private boolean isMemoryFull() {
-    return membership.getMembers().stream()
-        .flatMap(member -> member.getAttemptReport().getWaitConditionsList().stream())
-        .anyMatch(condition -> condition.getKind() == WaitCondition.Kind.KIND_MEMORY_FULL);
-  }
-
-  private List<WorkerSession> listOwners() {
-    return new ArrayList<>(membership.getMembers().stream().filter(membership::isOwner).toList());
+                table.getFaultTimeout(straggler.get().kind(), false, needsStore));
   }
 
   private boolean hasBeenResponsive(WorkerSession worker, Duration duration) {

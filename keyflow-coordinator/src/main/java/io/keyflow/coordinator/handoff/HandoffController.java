@@ -58,6 +58,9 @@ public final class HandoffController implements LeaderComponent {
   /** A handoff that is cancelled again and again must not extend a drain without limit. */
   private static final int MAX_PROGRESSING_FAILURE_COUNT = 3;
 
+  /** In a large cluster, some machine is often silent without any handoff. */
+  private static final int MACHINES_PER_TOLERATED_SILENCE = 20;
+
   private final LeaderContext context;
   private final Membership membership;
   private final CheckpointController checkpoints;
@@ -70,6 +73,7 @@ public final class HandoffController implements LeaderComponent {
   private boolean isMoveWaiting;
   private int missingCopyCount;
   private int failureCount;
+  private int silenceCancellationCount;
   private long progressCount;
   private long retryNanos;
   private String lastFailure = "";
@@ -100,7 +104,7 @@ public final class HandoffController implements LeaderComponent {
   }
 
   /** Returns whether every present owner is in the target of the handoff in the log. */
-  public boolean keepsAllOwners() {
+  private boolean keepsAllOwners() {
     return AssignmentUpdates.indexByIncarnation(context.getMetadata().getHandoff().getTarget())
         .keySet()
         .containsAll(AssignmentUpdates.indexByIncarnation(context.getAssignment()).keySet());
@@ -127,7 +131,7 @@ public final class HandoffController implements LeaderComponent {
   }
 
   /** Cancels the handoff, which must be preparing, and delays the next one. */
-  public void cancelPreparation(String cause, Runnable onCancelled) {
+  private void cancelPreparation(String cause, Runnable onCancelled) {
     events.setCancellationCause(cause);
     writer.proposeCommand(
         MetadataCommand.newBuilder()
@@ -186,6 +190,7 @@ public final class HandoffController implements LeaderComponent {
         }
       }
       case PHASE_SWITCHED -> {
+        silenceCancellationCount = 0;
         resetBackoff();
         if (hasCheckpoint(handoff, blocksMove)
             && (!isAwaitingReplication(handoff) || participants.isStalledFor(PROGRESS_TIMEOUT))
@@ -257,6 +262,13 @@ public final class HandoffController implements LeaderComponent {
       events.setCancellationCause(failure.get().cause());
       return;
     }
+    if (!membership.getSuspects().isEmpty() && keepsAllOwners() && maySilenceMembers()) {
+      cancelPreparation(
+          "suspected %s during its preparation"
+              .formatted(membership.getSuspects().iterator().next().getName()),
+          () -> silenceCancellationCount++);
+      return;
+    }
     workers.sendPlans();
     // A job that lags may need the move, for memory, cores or a reader of its splits (L9, M6).
     if (missingCopyCount > 0
@@ -277,6 +289,24 @@ public final class HandoffController implements LeaderComponent {
         && writer.isIdle()) {
       checkpoints.allocateHandoffBarrier(new OwnershipEpoch(handoff.getEpoch()));
     }
+  }
+
+  /**
+   * Returns whether the preparation's work may be what silences members (S3). A brief silence or a
+   * degraded machine does not count. Each cancellation raises the limit, so a machine that often
+   * pauses cannot prevent every join.
+   */
+  private boolean maySilenceMembers() {
+    Duration timeout = context.getConfig().recovery().suspicionTimeout();
+    List<WorkerSession> silent =
+        membership.getSuspects().stream()
+            .filter(suspect -> !membership.isDegraded(suspect))
+            .filter(
+                suspect -> context.getLoop().hasElapsed(suspect.getSilenceStartNanos(), timeout))
+            .toList();
+    return WorkerSession.countMachines(silent)
+        > silenceCancellationCount
+            + WorkerSession.countMachines(membership.getMembers()) / MACHINES_PER_TOLERATED_SILENCE;
   }
 
   private static int countSplits(Assignment assignment) {

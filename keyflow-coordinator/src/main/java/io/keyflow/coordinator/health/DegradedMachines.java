@@ -39,9 +39,6 @@ final class DegradedMachines {
   /** Above this usage, a drained machine returns. */
   private static final double MAX_USAGE = 0.85;
 
-  /** The memory for a worker's state and backups, as a multiple of its state capacity. */
-  private static final double MEMORY_PER_STATE_CAPACITY = 2;
-
   private static final Duration CHECK_INTERVAL = Duration.ofMillis(500);
   private static final Duration MAX_HEALTHY_DURATION = Duration.ofHours(1);
 
@@ -61,7 +58,7 @@ final class DegradedMachines {
 
   private final LeaderContext context;
   private final Membership membership;
-  private final StragglerDetector detector;
+  private final MachineDelayDetector detector;
   private final Quarantine quarantine;
   private final Duration quarantineDuration;
   private final Map<String, Machine> machinesByName = new TreeMap<>();
@@ -72,7 +69,7 @@ final class DegradedMachines {
   DegradedMachines(
       LeaderContext context,
       Membership membership,
-      StragglerDetector detector,
+      MachineDelayDetector detector,
       Quarantine quarantine) {
     this.context = context;
     this.membership = membership;
@@ -100,16 +97,16 @@ final class DegradedMachines {
 
   /** Returns why {@code names} cannot be drained together, in addition to the drained machines. */
   Optional<String> findDrainRefusal(Set<String> names) {
-    List<WorkerSession> owners = listOwners();
+    List<WorkerSession> owners = membership.listOwners();
     List<WorkerSession> remaining =
         owners.stream()
             .filter(owner -> !membership.isDraining(owner) && !names.contains(owner.getMachine()))
             .toList();
     long drainedCount = machinesByName.values().stream().filter(state -> state.isDrained).count();
-    if (countMachines(remaining) <= drainedCount + names.size()) {
+    if (WorkerSession.countMachines(remaining) <= drainedCount + names.size()) {
       return Optional.of(
           "most machines must remain, and %d of %d machines are drained"
-              .formatted(drainedCount, drainedCount + countMachines(owners)));
+              .formatted(drainedCount, drainedCount + WorkerSession.countMachines(owners)));
     }
     if (computeMemoryUsage(owners, remaining) > MAX_USAGE_AFTER_DRAIN) {
       return Optional.of("the other machines lack the memory for its key groups and backups");
@@ -132,7 +129,7 @@ final class DegradedMachines {
     lastCheckNanos = context.getNowNanos();
     Map<String, List<WorkerSession>> workersByMachine =
         membership.getWorkers().stream().collect(groupingBy(WorkerSession::getMachine));
-    List<WorkerSession> owners = listOwners();
+    List<WorkerSession> owners = membership.listOwners();
     double meanBusyCoreCount =
         owners.stream().mapToDouble(owner -> owner.getRates().busyCoreCount()).average().orElse(0);
     machinesByName
@@ -173,7 +170,9 @@ final class DegradedMachines {
       machine.isDrained = workers.stream().noneMatch(membership::isOwner);
       machine.isNeeded &= machine.isDrained;
     }
-    if (workers.isEmpty() ? machine.isProbing : detector.isLateNow(workers)) {
+    if (workers.isEmpty()
+        ? machine.isProbing
+        : detector.isLateNow(MemberLoad.measureMembers(workers))) {
       machine.failedProbeCount += machine.isProbing ? 1 : 0;
       machine.lastLateNanos = context.getNowNanos();
     }
@@ -233,23 +232,15 @@ final class DegradedMachines {
           .getOrDefault(drainedNames.getFirst(), List.of())
           .forEach(quarantine::release);
     }
-    if (lacksCapacity || countMachines(owners) <= drainedNames.size()) {
+    if (lacksCapacity || WorkerSession.countMachines(owners) <= drainedNames.size()) {
       machine.isNeeded = true;
       context.recordEvent("machine_needed", Map.of("machine", drainedNames.getFirst()));
     }
   }
 
   private double computeMemoryUsage(List<WorkerSession> owners, List<WorkerSession> remaining) {
-    int copyCount = context.getConfig().checkpoint().backups() ? 2 : 1;
+    // A worker's state capacity leaves room for one backup.
     return SpareCapacity.computeMemoryUsage(owners, remaining)
-        * Math.max(1, copyCount / MEMORY_PER_STATE_CAPACITY);
-  }
-
-  private List<WorkerSession> listOwners() {
-    return membership.getMembers().stream().filter(membership::isOwner).toList();
-  }
-
-  private static long countMachines(List<WorkerSession> workers) {
-    return workers.stream().map(WorkerSession::getMachine).distinct().count();
+        * Math.max(1, (1 + context.getConfig().checkpoint().backupCount()) / 2.0);
   }
 }

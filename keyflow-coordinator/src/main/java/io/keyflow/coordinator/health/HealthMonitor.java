@@ -1,6 +1,7 @@
 package io.keyflow.coordinator.health;
 
 import io.keyflow.coordinator.checkpoint.CheckpointController;
+import io.keyflow.coordinator.health.WorkerFault.Kind;
 import io.keyflow.coordinator.leader.LeaderComponent;
 import io.keyflow.coordinator.leader.LeaderContext;
 import io.keyflow.coordinator.leader.StepPhase;
@@ -62,7 +63,9 @@ public final class HealthMonitor implements LeaderComponent {
   private final DegradedMachines degradedMachines;
   private final ConnectivityDetector connectivity;
   private final LeaseLossDetector leaseLoss;
-  private final StoreAccessDetector storeAccess;
+  private final CheckpointController checkpoints;
+  private final EvictionTable table;
+  private Optional<WorkerFault> storeFault = Optional.empty();
   private long nextStragglerCheckNanos;
   private final Map<WorkerFault, String> drainRefusals = new LinkedHashMap<>();
   private Optional<WorkerFault> slownessFault = Optional.empty();
@@ -80,10 +83,12 @@ public final class HealthMonitor implements LeaderComponent {
     this.membership = membership;
     this.quarantine = new Quarantine(context);
     this.stragglers = new StragglerDetector(config.unhealthyTimeout(), context.getNowNanos());
-    this.degradedMachines = new DegradedMachines(context, membership, stragglers, quarantine);
+    this.degradedMachines =
+        new DegradedMachines(context, membership, stragglers.getMachines(), quarantine);
     this.connectivity = new ConnectivityDetector(membership, this::canRunWithout);
     this.leaseLoss = new LeaseLossDetector(context, membership, followerViews);
-    this.storeAccess = new StoreAccessDetector(membership, checkpoints);
+    this.checkpoints = checkpoints;
+    this.table = new EvictionTable(config);
   }
 
   /** Returns the fault of the members that the next assignment should exclude. */
@@ -95,13 +100,8 @@ public final class HealthMonitor implements LeaderComponent {
   public boolean isQuarantined(WorkerSession worker) {
     return quarantine.isQuarantined(worker)
         || degradedMachines.isExcluded(worker.getMachine())
-        || (quarantine.wasEvicted(worker) && stragglers.isLate(worker.getMachine()))
+        || (quarantine.wasLost(worker) && stragglers.getMachines().isLate(worker.getMachine()))
         || getRemovalCause().filter(fault -> isOnFaultyMachine(worker, fault)).isPresent();
-  }
-
-  /** Returns whether the worker's quarantine is about to end, or has just ended. */
-  public boolean isQuarantineEnding(WorkerSession worker) {
-    return quarantine.isEnding(worker);
   }
 
   /** Returns whether this process has been quarantined as unhealthy before. */
@@ -111,15 +111,13 @@ public final class HealthMonitor implements LeaderComponent {
 
   /** Returns whether the worker's machine stalls while most others do not. */
   public boolean isOnStallingMachine(WorkerSession worker) {
-    return stragglers.isLate(worker.getDescriptor().getMachine())
+    return stragglers.getMachines().isLate(worker.getMachine())
         && membership.isMachineStarved(worker);
   }
 
   /** Keeps key groups from a worker that stands by. */
   public void quarantineWorker(WorkerSession worker, String cause) {
-    context.recordEvent(
-        "worker_unhealthy",
-        Map.of("worker", worker.getName(), "cause", worker.getName() + " " + cause));
+    recordUnhealthyEvent(worker, worker.getName() + " " + cause);
     quarantine.recordUnhealthy(worker);
   }
 
@@ -140,27 +138,31 @@ public final class HealthMonitor implements LeaderComponent {
     if (nowNanos >= nextStragglerCheckNanos || slownessFault.filter(this::isRemoved).isPresent()) {
       nextStragglerCheckNanos = nowNanos + STRAGGLER_CHECK_INTERVAL.toNanos();
       slownessFault = selectSlownessFault(findStragglers(nowNanos));
-      stragglers.getEvidenceByDegradedMachine().forEach(degradedMachines::recordDegradation);
+      stragglers
+          .getMachines()
+          .getEvidenceByDegradedMachine()
+          .forEach(degradedMachines::recordDegradation);
     }
     degradedMachines.updateMachines();
     sustainedFault =
         Stream.of(
                 findHungWorker(),
-                leaseLoss.findFault(nowNanos).filter(this::isLeaseLossLasting),
+                leaseLoss.findFault(nowNanos, this::canRunWithout).filter(this::isSustained),
                 connectivity
                     .findFault(
                         MetadataQueries.getDurableCheckpointId(context.getMetadata()),
                         context.getMetadata().getReplicatedCheckpoint().getCheckpointId(),
                         nowNanos)
                     .filter(this::isSustained),
-                storeAccess.findFault(nowNanos).filter(this::isSustained),
+                findStoreFault().filter(this::isSustained),
                 getRemovalCause().filter(this::isLeaving),
                 slownessFault)
             .flatMap(Optional::stream)
             .findFirst();
     if (sustainedFault.isPresent()
         && !sustainedFault.map(WorkerFault::workers).equals(previousWorkers)) {
-      recordFault(sustainedFault.get());
+      WorkerFault fault = sustainedFault.get();
+      fault.workers().forEach(worker -> recordUnhealthyEvent(worker, fault.message()));
     }
     plannedRemoval = sustainedFault.flatMap(this::planRemoval);
   }
@@ -172,7 +174,9 @@ public final class HealthMonitor implements LeaderComponent {
             ? "It is removed as soon as other workers can take its key groups."
             : "The symptom followed the data of a removed worker, so look for the cause in the job or its input.";
     sustainedFault.ifPresent(fault -> reasons.add(createWaitReason(fault, consequence)));
-    replaceSlowViewReasons(reasons);
+    reasons.replaceAll(
+        reason ->
+            reason.code() == WaitReason.Code.SLOW_VIEW ? replaceSlowViewReason(reason) : reason);
     ClientAddressConflicts.collectWaitReasons(membership.getMembers(), reasons);
     Set<String> reportedMachines =
         new HashSet<>(sustainedFault.map(WorkerFault::getMachines).orElse(Set.of()));
@@ -186,29 +190,21 @@ public final class HealthMonitor implements LeaderComponent {
   }
 
   /** A read also takes long if its thread is not running. {@link Membership} has added those. */
-  private void replaceSlowViewReasons(List<WaitReason> reasons) {
-    reasons.replaceAll(
-        reason ->
-            reason.code() != WaitReason.Code.SLOW_VIEW
-                ? reason
-                : membership.getMembers().stream()
-                    .filter(
-                        member ->
-                            member.getName().equals(reason.worker()) && isOnStallingMachine(member))
-                    .findFirst()
-                    .map(
-                        member ->
-                            new WaitReason(
-                                WaitReason.Code.DEGRADED_MACHINE,
-                                member.getName(),
-                                "machine %s is short of CPU time, which delays reads."
-                                    .formatted(member.getDescriptor().getMachine())))
-                    .orElse(reason));
+  private WaitReason replaceSlowViewReason(WaitReason reason) {
+    for (WorkerSession member : membership.getMembers()) {
+      if (member.getName().equals(reason.worker()) && isOnStallingMachine(member)) {
+        return new WaitReason(
+            WaitReason.Code.DEGRADED_MACHINE,
+            member.getName(),
+            "machine %s is short of CPU time, which delays reads.".formatted(member.getMachine()));
+      }
+    }
+    return reason;
   }
 
   private static WaitReason createWaitReason(WorkerFault fault, String consequence) {
     return new WaitReason(
-        fault.kind() == WorkerFault.Kind.DEGRADED_MACHINE
+        fault.kind() == Kind.DEGRADED_MACHINE
             ? WaitReason.Code.DEGRADED_MACHINE
             : WaitReason.Code.UNHEALTHY_WORKER,
         fault.workers().getFirst().getName(),
@@ -220,7 +216,7 @@ public final class HealthMonitor implements LeaderComponent {
     drainRefusals.clear();
     WorkerFault selected = null;
     for (WorkerFault fault : faults) {
-      if (fault.kind() != WorkerFault.Kind.DEGRADED_MACHINE) {
+      if (fault.kind() != Kind.DEGRADED_MACHINE) {
         return Optional.of(selected == null ? fault : selected);
       }
       WorkerFault merged = selected == null ? fault : selected.merge(fault);
@@ -237,9 +233,7 @@ public final class HealthMonitor implements LeaderComponent {
   private boolean canRunWithout(WorkerFault fault) {
     List<WorkerSession> remaining = new ArrayList<>(membership.getMembers());
     remaining.removeAll(Set.copyOf(fault.workers()));
-    return SpareCapacity.computeMemoryUsage(
-            membership.getMembers().stream().filter(membership::isOwner).toList(), remaining)
-        <= 1;
+    return SpareCapacity.computeMemoryUsage(membership.listOwners(), remaining) <= 1;
   }
 
   private static boolean isOnFaultyMachine(WorkerSession worker, WorkerFault fault) {
@@ -254,8 +248,8 @@ public final class HealthMonitor implements LeaderComponent {
         .forEach(quarantine::recordUnhealthy);
     // The stalls of a machine's only worker are found sooner than those of the machine.
     String machine = fault.workers().getFirst().getMachine();
-    if (fault.kind() == WorkerFault.Kind.SLOW
-        && stragglers.isLate(machine)
+    if (fault.kind() == Kind.SLOW
+        && stragglers.getMachines().isLate(machine)
         && membership.listMachineWorkers(machine).size() == 1) {
       degradedMachines.recordDegradation(machine, fault.message());
     }
@@ -280,33 +274,32 @@ public final class HealthMonitor implements LeaderComponent {
                         < 0);
   }
 
-  private void recordFault(WorkerFault fault) {
-    for (WorkerSession worker : fault.workers()) {
-      context.recordEvent(
-          "worker_unhealthy", Map.of("worker", worker.getName(), "cause", fault.message()));
-    }
+  private void recordUnhealthyEvent(WorkerSession worker, String cause) {
+    context.recordEvent("worker_unhealthy", Map.of("worker", worker.getName(), "cause", cause));
   }
 
   private boolean isSustained(WorkerFault fault) {
+    boolean isStarved = isOnStallingMachine(fault.workers().getFirst());
     return context
         .getLoop()
-        .hasElapsed(fault.sinceNanos(), extendTimeout(config.unhealthyTimeout(), fault));
+        .hasElapsed(fault.sinceNanos(), table.getFaultTimeout(fault.kind(), isStarved, false));
   }
 
-  /** The member refuses queries meanwhile, so this is sooner than for other faults. */
-  private boolean isLeaseLossLasting(WorkerFault fault) {
-    return context
-        .getLoop()
-        .hasElapsed(
-            fault.sinceNanos(),
-            extendTimeout(context.getConfig().lease().getContactTimeout(), fault));
-  }
-
-  /** A starved machine also misses pings and grants, and should be drained, not evicted (S4). */
-  private Duration extendTimeout(Duration timeout, WorkerFault fault) {
-    return isOnStallingMachine(fault.workers().getFirst())
-        ? timeout.plus(config.majorityEvictionTimeout())
-        : timeout;
+  /** Returns the member that alone keeps consecutive checkpoints from completing. */
+  private Optional<WorkerFault> findStoreFault() {
+    String description = "is the only worker that does not acknowledge checkpoints";
+    storeFault =
+        checkpoints
+            .findRepeatedlyFailingWorker()
+            .filter(membership::isMember)
+            .map(
+                worker ->
+                    storeFault
+                        .filter(known -> known.workers().contains(worker))
+                        .orElse(
+                            new WorkerFault(
+                                worker, Kind.STORE_ACCESS, description, context.getNowNanos())));
+    return storeFault;
   }
 
   private List<WorkerFault> findStragglers(long nowNanos) {
@@ -331,54 +324,45 @@ public final class HealthMonitor implements LeaderComponent {
         ? WorkerFault.createForMachine(
             worker,
             membership.getMembers(),
-            WorkerFault.Kind.DEGRADED_MACHINE,
+            Kind.DEGRADED_MACHINE,
             "is degraded: " + straggler.evidence(),
             straggler.sinceNanos())
         : new WorkerFault(
-            worker,
-            WorkerFault.Kind.SLOW,
-            "is slow: " + straggler.evidence(),
-            straggler.sinceNanos());
-  }
-
-  /** A task's stall includes the time for which its whole process was paused. */
-  private boolean isHung(WorkerSession member) {
-    return hasStalled(
-            member, member.getStatistics().getTaskStallMillis(), config.unhealthyTimeout())
-        || isBlockedInWrite(member);
-  }
-
-  /** A key group is refused from the start of this stall, so the recovery must fit the timeout. */
-  private boolean isBlockedInWrite(WorkerSession member) {
-    return hasStalled(
-        member,
-        member.getStatistics().getWriteStallMillis(),
-        config.unhealthyTimeout().dividedBy(2));
-  }
-
-  private boolean hasStalled(WorkerSession member, long stallMillis, Duration timeout) {
-    return stallMillis >= timeout.toMillis()
-        && !member.isSuspected()
-        && context.getLoop().hasElapsed(member.getResponsiveSinceNanos(), timeout);
+            worker, Kind.SLOW, "is slow: " + straggler.evidence(), straggler.sinceNanos());
   }
 
   /** If most members are hung, the cause is shared and removing one cannot help. */
   private Optional<WorkerFault> findHungWorker() {
-    List<WorkerSession> hungMembers =
-        membership.getMembers().stream().filter(this::isHung).toList();
-    if (hungMembers.isEmpty()
-        || (hungMembers.size() > 1 && hungMembers.size() * 2 > membership.getMembers().size())) {
+    List<WorkerSession> hung =
+        membership.getMembers().stream()
+            .filter(
+                member ->
+                    hasStalled(member, Kind.HUNG) || hasStalled(member, Kind.BLOCKED_IN_WRITE))
+            .toList();
+    if (hung.isEmpty() || (hung.size() > 1 && hung.size() * 2 > membership.getMembers().size())) {
       return Optional.empty();
     }
-    long stallMillis = hungMembers.getFirst().getStatistics().getTaskStallMillis();
+    long stallMillis = hung.getFirst().getStatistics().getTaskStallMillis();
+    boolean isInWrite = hasStalled(hung.getFirst(), Kind.BLOCKED_IN_WRITE);
     return Optional.of(
         new WorkerFault(
-            hungMembers.getFirst(),
-            WorkerFault.Kind.HUNG,
+            hung.getFirst(),
+            Kind.HUNG,
             "has a task that has been hung for %d ms%s"
-                .formatted(
-                    stallMillis, isBlockedInWrite(hungMembers.getFirst()) ? " inside a write" : ""),
+                .formatted(stallMillis, isInWrite ? " inside a write" : ""),
             context.getNowNanos() - TimeUnit.MILLISECONDS.toNanos(stallMillis)));
+  }
+
+  /** A task's stall includes the time for which its whole process was paused. */
+  private boolean hasStalled(WorkerSession member, Kind kind) {
+    Duration timeout = table.getFaultTimeout(kind, false, false);
+    long stallMillis =
+        kind == Kind.HUNG
+            ? member.getStatistics().getTaskStallMillis()
+            : member.getStatistics().getWriteStallMillis();
+    return stallMillis >= timeout.toMillis()
+        && !member.isSuspected()
+        && context.getLoop().hasElapsed(member.getResponsiveSinceNanos(), timeout);
   }
 
   private Optional<Removal> planRemoval(WorkerFault fault) {
@@ -403,9 +387,9 @@ public final class HealthMonitor implements LeaderComponent {
   private boolean isInherited(
       WorkerFault fault, BitSet keyGroups, Set<SplitId> splits, Removal removal) {
     return fault.kind() == removal.fault().kind()
-        && fault.kind() != WorkerFault.Kind.UNREACHABLE
-        && (fault.kind() != WorkerFault.Kind.DEGRADED_MACHINE
-            || fault.sinceNanos() >= removal.timeNanos())
+        && fault.kind() != Kind.UNREACHABLE
+        && fault.kind() != Kind.NO_LEASE
+        && (fault.kind() != Kind.DEGRADED_MACHINE || fault.sinceNanos() >= removal.timeNanos())
         && fault.sinceNanos() - removal.timeNanos()
             < INHERITANCE_WINDOW_TIMEOUT_COUNT * config.unhealthyTimeout().toNanos()
         && (keyGroups.intersects(removal.keyGroups())

@@ -4,14 +4,15 @@ import io.keyflow.coordinator.leader.LeaderContext;
 import io.keyflow.coordinator.leader.StoreAccess;
 import io.keyflow.coordinator.membership.Membership;
 import io.keyflow.coordinator.membership.WorkerSession;
-import java.util.ArrayList;
+import io.keyflow.protocol.control.WorkerReport;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.Predicate;
 
 /**
- * Finds a member that reaches the leader but no majority of the coordinators, so that it has no
+ * Finds the members that reach the leader but no majority of the coordinators, so that they have no
  * lease while another member has one. Confined to the control thread.
  */
 final class LeaseLossDetector {
@@ -26,65 +27,62 @@ final class LeaseLossDetector {
     this.membership = membership;
   }
 
-  /** Returns the oldest such loss. Call it in every step. */
-  Optional<WorkerFault> findFault(long nowNanos) {
+  /** Call it in every step. {@code canRunWithout} tells whether the rest can hold the state. */
+  Optional<WorkerFault> findFault(long nowNanos, Predicate<WorkerFault> canRunWithout) {
+    List<WorkerSession> members = membership.getMembers();
+    boolean isAnyLeaseHeld =
+        members.stream()
+            .anyMatch(member -> !member.isSuspected() && member.getAttemptReport().getLeaseHeld());
+    // The followers' evidence also holds while an attempt starts, so its timeout continues (L6).
+    boolean isAnyReachable =
+        isAnyLeaseHeld || !members.stream().allMatch(followerViews::lacksMajority);
     Map<WorkerSession, Long> previousTimesNanos = lossTimesNanos;
     lossTimesNanos = new LinkedHashMap<>();
-    boolean isAnyLeaseHeld = false;
-    for (WorkerSession member : membership.getMembers()) {
-      if (member.isSuspected() || member.getAttemptReport().getSequence() == 0) {
-        continue;
-      }
-      if (member.getAttemptReport().getLeaseHeld()) {
-        isAnyLeaseHeld = true;
-      } else {
+    for (WorkerSession member : members) {
+      WorkerReport report = member.getAttemptReport();
+      if (!member.isSuspected()
+          && !report.getLeaseHeld()
+          && ((isAnyLeaseHeld && report.getSequence() > 0)
+              || (isAnyReachable && followerViews.lacksMajority(member)))) {
         lossTimesNanos.put(member, previousTimesNanos.getOrDefault(member, nowNanos));
       }
     }
-    if (!isAnyLeaseHeld) {
-      lossTimesNanos.clear();
-    }
     return lossTimesNanos.entrySet().stream()
+        .filter(_ -> isAnyLeaseHeld)
         .min(Map.Entry.comparingByValue())
-        .map(loss -> createFault(loss.getKey(), loss.getValue(), nowNanos));
+        .map(
+            first ->
+                Optional.of(createFault(first.getKey(), first.getValue(), nowNanos, true))
+                    .filter(
+                        context.getStoreAccess() == StoreAccess.OWNED ? canRunWithout : _ -> false)
+                    .orElseGet(
+                        () -> createFault(first.getKey(), first.getValue(), nowNanos, false)));
   }
 
   /**
-   * Includes members whose loss has lasted at least half as long, so that one broken link costs one
-   * attempt (S4). Those of other machines need the followers' evidence, and the store for a
-   * fallback, and are added only up to half of the members (L6).
+   * Includes members whose loss has lasted at least half as long, so that one fault costs one
+   * attempt (S4). Those of other machines need the followers' evidence, and can need a fallback.
    */
-  private WorkerFault createFault(WorkerSession first, long sinceNanos, long nowNanos) {
-    String machine = first.getDescriptor().getMachine();
-    List<WorkerSession> workers = new ArrayList<>();
-    List<WorkerSession> otherWorkers = new ArrayList<>();
-    lossTimesNanos.forEach(
-        (member, lossNanos) -> {
-          if (2 * (nowNanos - lossNanos) < nowNanos - sinceNanos) {
-            return;
-          }
-          if (member.getDescriptor().getMachine().equals(machine)) {
-            workers.add(member);
-          } else if (context.getStoreAccess() == StoreAccess.OWNED
-              && followerViews.lacksMajority(member)) {
-            otherWorkers.add(member);
-          }
-        });
-    String message =
-        (workers.size() == 1 ? first.getName() : "machine " + machine)
-            + " gets no lease, because it does not reach a majority of the coordinators";
-    int otherCount =
-        Math.clamp(
-            (long) Math.ceilDiv(membership.getMembers().size(), 2) - workers.size(),
-            0,
-            otherWorkers.size());
-    workers.addAll(otherWorkers.subList(0, otherCount));
+  private WorkerFault createFault(
+      WorkerSession first, long sinceNanos, long nowNanos, boolean includesOtherMachines) {
+    List<WorkerSession> workers =
+        lossTimesNanos.entrySet().stream()
+            .filter(loss -> 2 * (nowNanos - loss.getValue()) >= nowNanos - sinceNanos)
+            .map(Map.Entry::getKey)
+            .filter(
+                member ->
+                    member.getMachine().equals(first.getMachine())
+                        || (includesOtherMachines && followerViews.lacksMajority(member)))
+            .toList();
     return new WorkerFault(
-        List.copyOf(workers),
-        WorkerFault.Kind.UNREACHABLE,
-        otherCount == 0
-            ? message
-            : "%s, like %d of the other workers".formatted(message, otherCount),
+        workers,
+        WorkerFault.Kind.NO_LEASE,
+        "%s gets no lease, because it does not reach a majority of the coordinators%s"
+            .formatted(
+                first.getName(),
+                workers.size() == 1
+                    ? ""
+                    : ", like %d of the other workers".formatted(workers.size() - 1)),
         sinceNanos);
   }
 }

@@ -3,11 +3,9 @@ package io.keyflow.coordinator.health;
 import io.keyflow.coordinator.membership.WorkerRates;
 import io.keyflow.coordinator.membership.WorkerSession;
 import io.keyflow.runtime.CpuContention;
-import java.util.DoubleSummaryStatistics;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.function.ToDoubleFunction;
 
 /**
  * What {@link StragglerDetector} needs of a member's latest statistics.
@@ -67,38 +65,5 @@ record MemberLoad(
             member.getStatistics().getStealFraction(),
             member.getStatistics().getCoreWaitFraction(),
             member.getStatistics().getQueryWaitFraction()));
-  }
-
-  /** Returns the mean of one machine's members, under the lowest of their incarnations. */
-  static MemberLoad averageMachine(List<MemberLoad> members) {
-    return new MemberLoad(
-        members.stream().mapToLong(MemberLoad::incarnation).min().orElseThrow(),
-        computeMean(members, MemberLoad::recordsPerSecond),
-        computeMean(members, MemberLoad::nanosPerRecord),
-        computeMean(members, MemberLoad::cpuNanosPerRecord),
-        computeTrimmedMean(members, MemberLoad::taskUtilization),
-        computeMean(members, MemberLoad::machineUtilization),
-        computeTrimmedMean(members, MemberLoad::lateHeartbeatsPerSecond),
-        members.stream().anyMatch(MemberLoad::hasHotKey),
-        members.getFirst().machine(),
-        computeTrimmedMean(members, MemberLoad::queryStallFraction),
-        new CpuContention(
-            computeMean(members, load -> load.contention().stealFraction()),
-            computeTrimmedMean(members, load -> load.contention().coreWaitFraction()),
-            computeTrimmedMean(members, load -> load.contention().queryWaitFraction())));
-  }
-
-  private static double computeMean(
-      List<MemberLoad> members, ToDoubleFunction<MemberLoad> measure) {
-    return members.stream().mapToDouble(measure).average().orElseThrow();
-  }
-
-  /** Omits the greatest of several values, because one process's symptom is not its machine's. */
-  private static double computeTrimmedMean(
-      List<MemberLoad> members, ToDoubleFunction<MemberLoad> measure) {
-    DoubleSummaryStatistics summary = members.stream().mapToDouble(measure).summaryStatistics();
-    return members.size() == 1
-        ? summary.getSum()
-        : (summary.getSum() - summary.getMax()) / (members.size() - 1);
   }
 }

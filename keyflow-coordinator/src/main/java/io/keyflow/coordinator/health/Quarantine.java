@@ -28,7 +28,6 @@ final class Quarantine {
   private final RecoveryConfig config;
   private final Map<Long, Entry> unhealthyByIncarnation = new HashMap<>();
   private final Map<String, Entry> lostByName = new HashMap<>();
-  private final Map<String, Long> evictedIncarnationsByName = new HashMap<>();
   private Attempt observedAttempt;
 
   Quarantine(LeaderContext context) {
@@ -42,13 +41,6 @@ final class Quarantine {
         || worker.getStatistics().getTaskStallMillis() >= config.unhealthyTimeout().toMillis();
   }
 
-  /** Returns whether the worker's quarantine ends less than a join delay before or after now. */
-  boolean isEnding(WorkerSession worker) {
-    long endNanos = getEndNanos(worker);
-    return endNanos != 0
-        && Math.abs(endNanos - context.getNowNanos()) < config.joinDelay().toNanos();
-  }
-
   boolean wasUnhealthy(WorkerSession worker) {
     return unhealthyByIncarnation.containsKey(worker.getIncarnation());
   }
@@ -59,9 +51,9 @@ final class Quarantine {
         lostByName.getOrDefault(worker.getName(), Entry.NONE).endNanos());
   }
 
-  /** Returns whether an attempt has removed this process, which has kept running. */
-  boolean wasEvicted(WorkerSession worker) {
-    return evictedIncarnationsByName.getOrDefault(worker.getName(), 0L) == worker.getIncarnation();
+  /** Returns whether an attempt has recently removed a worker of this name. */
+  boolean wasLost(WorkerSession worker) {
+    return lostByName.containsKey(worker.getName());
   }
 
   /** Records the workers that a new attempt has removed. Call it in every step. */
@@ -77,13 +69,11 @@ final class Quarantine {
     lostByName
         .values()
         .removeIf(entry -> nowNanos - entry.endNanos() > config.maxRestartBackoff().toNanos());
-    evictedIncarnationsByName.keySet().retainAll(lostByName.keySet());
     Set<Long> members = AssignmentUpdates.indexByIncarnation(context.getAssignment()).keySet();
     Backoff backoff = new Backoff(config.joinDelay(), config.maxRestartBackoff());
     for (WorkerAssignment previous : observedAttempt.getAssignment().getWorkersList()) {
       if (!members.isEmpty() && !members.contains(previous.getWorker().getIncarnation())) {
         String name = previous.getWorker().getName();
-        evictedIncarnationsByName.put(name, previous.getWorker().getIncarnation());
         recordEvent(name, "lost", extendEntry(lostByName, name, backoff));
       }
     }

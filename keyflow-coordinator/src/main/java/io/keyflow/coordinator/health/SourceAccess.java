@@ -246,7 +246,9 @@ public final class SourceAccess implements LeaderComponent {
     }
     // A worker whose own splits are on the brokers that it reaches is not worth a move.
     exclusion.hasReadFailed =
-        observation.isFailure() && (exclusion.hasReadFailed || hasReadFailure(reader.worker()));
+        observation.isFailure()
+            && (exclusion.hasReadFailed
+                || reader.worker().isWaitingFor(WaitCondition.Kind.KIND_SOURCE_UNAVAILABLE));
     Duration readmissionDelay =
         new Backoff(unhealthyTimeout, MAX_READMISSION_DELAY).getDelay(exclusion.repetitionCount);
     if (observation.isSuccess()
@@ -309,11 +311,6 @@ public final class SourceAccess implements LeaderComponent {
         membership.getAssignment(reader.worker()).getSplitsList().stream()
             .filter(split -> split.getSource().equals(reader.source()))
             .count();
-  }
-
-  private static boolean hasReadFailure(WorkerSession worker) {
-    return worker.getAttemptReport().getWaitConditionsList().stream()
-        .anyMatch(condition -> condition.getKind() == WaitCondition.Kind.KIND_SOURCE_UNAVAILABLE);
   }
 
   private static String describeFailure(Reader reader) {

@@ -15,6 +15,8 @@ public record WorkerFault(List<WorkerSession> workers, Kind kind, String message
   /** The kinds of evidence. */
   public enum Kind {
     HUNG,
+    BLOCKED_IN_WRITE,
+    NO_LEASE,
     UNREACHABLE,
     STORE_ACCESS,
     SLOW,

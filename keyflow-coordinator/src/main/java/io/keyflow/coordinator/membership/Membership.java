@@ -95,6 +95,10 @@ public final class Membership implements LeaderComponent {
     return members.stream().allMatch(member -> member.getTerminationEvidence().isPresent());
   }
 
+  public List<WorkerSession> listOwners() {
+    return members.stream().filter(this::isOwner).toList();
+  }
+
   /** Returns the workers that become members if the handoff in preparation commits. */
   public List<WorkerSession> getJoiners() {
     return joiners;

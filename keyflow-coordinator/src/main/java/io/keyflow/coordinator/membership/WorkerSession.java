@@ -9,6 +9,7 @@ import io.keyflow.coordinator.liveness.LivenessState;
 import io.keyflow.coordinator.liveness.WorkerLiveness;
 import io.keyflow.protocol.control.CoordinatorMessage;
 import io.keyflow.protocol.control.JobStatus;
+import io.keyflow.protocol.control.WaitCondition;
 import io.keyflow.protocol.control.WorkerDescriptor;
 import io.keyflow.protocol.control.WorkerPhase;
 import io.keyflow.protocol.control.WorkerReport;
@@ -19,6 +20,7 @@ import io.keyflow.protocol.id.OwnershipEpoch;
 import io.keyflow.protocol.manifest.JobDescriptor;
 import java.time.Duration;
 import java.util.ArrayDeque;
+import java.util.Collection;
 import java.util.Deque;
 import java.util.HexFormat;
 import java.util.List;
@@ -99,6 +101,10 @@ public final class WorkerSession {
     return descriptor.getMachine();
   }
 
+  public static long countMachines(Collection<WorkerSession> workers) {
+    return workers.stream().map(WorkerSession::getMachine).distinct().count();
+  }
+
   public String getAddress() {
     return descriptor.getHost() + ":" + descriptor.getPort();
   }
@@ -128,6 +134,11 @@ public final class WorkerSession {
     return lastReport.getAttempt() == context.getAttemptNumber().value()
         ? lastReport
         : WorkerReport.getDefaultInstance();
+  }
+
+  public boolean isWaitingFor(WaitCondition.Kind kind) {
+    return getAttemptReport().getWaitConditionsList().stream()
+        .anyMatch(condition -> condition.getKind() == kind);
   }
 
   public WorkerStatistics getStatistics() {

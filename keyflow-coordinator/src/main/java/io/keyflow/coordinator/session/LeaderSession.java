@@ -1,7 +1,6 @@
 package io.keyflow.coordinator.session;
 
 import io.keyflow.coordinator.attempt.AttemptController;
-import io.keyflow.coordinator.attempt.OptionalHandoffGuard;
 import io.keyflow.coordinator.attempt.RecoveryTracker;
 import io.keyflow.coordinator.balance.LoadMonitor;
 import io.keyflow.coordinator.checkpoint.CheckpointController;
@@ -163,7 +162,6 @@ public final class LeaderSession implements ControlServer.Listener {
             heldEvents,
             reconfiguration,
             featureLevels,
-            new OptionalHandoffGuard(context, membership, handoffs),
             new RejectionRateMonitor(context, membership),
             new ClusterBootstrap(context, discoveries)));
     components.add(sources);

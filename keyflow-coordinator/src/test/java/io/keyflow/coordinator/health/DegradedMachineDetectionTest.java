@@ -80,6 +80,14 @@ class DegradedMachineDetectionTest {
     assertThat(evidence).isEqualTo("its queries wait over 100 ms for 5% of the time");
   }
 
+  @Test
+  void findsMachineThatStallsFromItsStartInBurstsFifteenSecondsApart() {
+    assertThat(
+            runUntilDegraded(
+                (sample, second) -> sample.queryStallFraction = second % 18 < 3 ? 0.1 : 0))
+        .hasValue(20);
+  }
+
   @ParameterizedTest
   @ValueSource(ints = {1, 12, 20})
   void blamesNoMachineForStallsOfOneWorkerOrOfMostMachines(int workerCount) {

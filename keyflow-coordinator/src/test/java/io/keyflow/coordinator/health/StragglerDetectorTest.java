@@ -3,7 +3,6 @@ package io.keyflow.coordinator.health;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.keyflow.runtime.CpuContention;
-import io.keyflow.testsupport.ExpectedFailure;
 import java.time.Duration;
 import java.util.List;
 import java.util.OptionalInt;
@@ -76,6 +75,15 @@ class StragglerDetectorTest {
    */
   @Test
   void keepsManySlowWorkersOnHalfIdleMachinesThroughoutABacklog() {
+    assertThat(findsAnyOfManySlowWorkers(new CpuContention(0, 0.6, 0))).isFalse();
+  }
+
+  @Test
+  void findsManySlowWorkersThatDoNotWaitForACoreDuringABacklog() {
+    assertThat(findsAnyOfManySlowWorkers(CpuContention.NONE)).isTrue();
+  }
+
+  private boolean findsAnyOfManySlowWorkers(CpuContention contention) {
     var random = new Random(1);
     for (int step = 0; step < 6000; step++) {
       List<MemberLoad> members =
@@ -83,17 +91,18 @@ class StragglerDetectorTest {
               .mapToObj(
                   incarnation ->
                       incarnation < 6 && random.nextDouble() < 0.7
-                          ? createSlowLoad(incarnation, STEADY_RATE, 1, 0.5)
+                          ? createSlowLoad(incarnation, STEADY_RATE, 1, 0.5, contention)
                           : createNormalLoad(incarnation))
               .toList();
       nowNanos += STEP.toNanos();
-
-      assertThat(detector.findStragglers(members, false, nowNanos)).isEmpty();
+      if (!detector.findStragglers(members, false, nowNanos).isEmpty()) {
+        return true;
+      }
     }
+    return false;
   }
 
   @Test
-  @ExpectedFailure(bug = "113", message = "seconds until the slow worker is found")
   void findsWorkerThatIsSlowFromItsStartOnAMostlyBusyMachineDuringABacklog() {
     assertThat(runUntilVerdict(600, createSlowLoad(STEADY_RATE, 1, 0.7), false))
         .as("seconds until the slow worker is found")
@@ -170,11 +179,16 @@ class StragglerDetectorTest {
 
   private static MemberLoad createSlowLoad(
       double recordsPerSecond, double cpuCostFactor, double machineUtilization) {
-    return createSlowLoad(0, recordsPerSecond, cpuCostFactor, machineUtilization);
+    return createSlowLoad(
+        0, recordsPerSecond, cpuCostFactor, machineUtilization, CpuContention.NONE);
   }
 
   private static MemberLoad createSlowLoad(
-      long incarnation, double recordsPerSecond, double cpuCostFactor, double machineUtilization) {
+      long incarnation,
+      double recordsPerSecond,
+      double cpuCostFactor,
+      double machineUtilization,
+      CpuContention contention) {
     return new MemberLoad(
         incarnation,
         recordsPerSecond,
@@ -186,6 +200,6 @@ class StragglerDetectorTest {
         false,
         "machine",
         0,
-        CpuContention.NONE);
+        contention);
   }
 }

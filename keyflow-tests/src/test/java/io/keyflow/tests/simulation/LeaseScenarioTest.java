@@ -7,7 +7,6 @@ import io.keyflow.tests.simulation.cluster.SimulatedCoordinator;
 import io.keyflow.tests.simulation.cluster.SimulatedWorker;
 import io.keyflow.tests.simulation.fault.FaultInjector;
 import io.keyflow.tests.simulation.fault.FaultKind;
-import io.keyflow.testsupport.ExpectedFailure;
 import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
@@ -99,8 +98,8 @@ class LeaseScenarioTest extends SimulationScenario {
   }
 
   @ParameterizedTest
-  @CsvSource({"3, 6", "8, 4"})
-  void evictsUpToHalfOfTheWorkersThatReachOnlyTheLeaderInOneAttempt(
+  @CsvSource({"3, 6", "8, 1"})
+  void evictsAllWorkersThatReachOnlyTheLeaderInOneAttempt(
       int isolatedCount, int expectedMemberCount) {
     startCluster(9);
 
@@ -119,7 +118,6 @@ class LeaseScenarioTest extends SimulationScenario {
   }
 
   @Test
-  @ExpectedFailure(bug = "most-workers-lack-leases", message = "time until all keys are served")
   void servesWithinFiveSecondsIfMostWorkersReachOnlyTheLeader() {
     startCluster(9);
 
@@ -131,6 +129,25 @@ class LeaseScenarioTest extends SimulationScenario {
 
     assertThat(driver.waitUntilServing(2))
         .as("time until all keys are served")
+        .isLessThan(Duration.ofSeconds(5));
+  }
+
+  @Test
+  void evictsMachinesThatReachOnlyTheLeaderInTurnWhileTheStoreIsDown() {
+    startCluster(5);
+    cluster.getStore().getOutage().activateFor(PERMANENT);
+    runForSeconds(15);
+
+    for (int index = 0; index < 3; index++) {
+      cluster
+          .getNetwork()
+          .isolateHost(getWorker(index).getName(), getFollowerHosts()::contains, PERMANENT);
+    }
+
+    assertThat(
+            driver.waitUntil(
+                () -> "two members that serve",
+                () -> cluster.getMembers().size() == 2 && cluster.isServing()))
         .isLessThan(Duration.ofSeconds(5));
   }
 

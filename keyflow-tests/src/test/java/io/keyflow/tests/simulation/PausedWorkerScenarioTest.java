@@ -2,11 +2,11 @@ package io.keyflow.tests.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.keyflow.coordinator.status.CheckpointKind;
 import io.keyflow.coordinator.status.ClusterStatus;
 import io.keyflow.coordinator.status.WaitReason;
 import io.keyflow.tests.simulation.cluster.SimulatedWorker;
 import io.keyflow.tests.simulation.fault.FaultInjector;
-import io.keyflow.testsupport.ExpectedFailure;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -95,6 +95,20 @@ class PausedWorkerScenarioTest extends SimulationScenario {
     assertThat(cluster.getEventCount("handoff_cancelled")).isZero();
     assertThat(cluster.getEventCount("backup_interrupted")).isZero();
     assertThat(unprotectedCounts).containsOnly(0);
+  }
+
+  @Test
+  void promotesABackupThatPausesForUnderASecondWhileItsOwnerIsLost() {
+    startCluster(6);
+    SimulatedWorker owner = cluster.getMembers().getFirst();
+
+    cluster.getBackups(owner).getFirst().getProcess().pauseFor(Duration.ofMillis(950));
+    events.runFor(Duration.ofMillis(300));
+    owner.getProcess().loseMachine();
+
+    assertThat(driver.waitUntilServing(2)).isLessThan(Duration.ofSeconds(1));
+    assertThat(driver.getStatus().restoredCheckpointKind()).isEqualTo(CheckpointKind.REPLICATED);
+    assertThat(cluster.getMembers()).hasSize(5);
   }
 
   @Test
@@ -214,17 +228,19 @@ class PausedWorkerScenarioTest extends SimulationScenario {
   }
 
   @Test
-  void limitsTheRateOfEarlyEvictions() {
+  void waitsForAPausedPairOnceMostWorkersHaveBeenEvicted() {
     evictTwoPausedPairs();
+    pauseOwnerAndBackup();
+    driver.waitUntilServing(4);
+    runForSeconds(5);
 
     pauseOwnerAndBackup();
     runForSeconds(8);
 
-    assertThat(getAttempt()).isEqualTo(3);
+    assertThat(getAttempt()).isEqualTo(4);
   }
 
   @Test
-  @ExpectedFailure(bug = "third-pause-waits", message = "the third recovery")
   void replacesAThirdPausedPairInAShrinkingCluster() {
     evictTwoPausedPairs();
 
