@@ -10,6 +10,7 @@ import io.keyflow.cli.admin.StatusCommand;
 import io.keyflow.cli.admin.WaitCommand;
 import io.keyflow.cli.data.GetCommand;
 import io.keyflow.cli.data.ProduceCommand;
+import io.keyflow.cli.deploy.DeployCommand;
 import io.keyflow.cli.init.CredentialsCommand;
 import io.keyflow.cli.init.InitCommand;
 import io.keyflow.cli.local.LocalCommand;
@@ -59,6 +60,7 @@ import picocli.CommandLine.ScopeType;
       WaitCommand.class,
       FeatureLevelCommand.class,
       RejectedCommand.class,
+      DeployCommand.class,
       SavepointCommand.class,
       RestoreCommand.class,
       ResumeCommand.class,

@@ -1,11 +1,13 @@
 package io.keyflow.coordinator;
 
+import io.keyflow.api.connector.AccessProbe;
 import io.keyflow.api.connector.CheckpointStore;
 import io.keyflow.checkpoint.CheckpointReader;
 import io.keyflow.checkpoint.HeldEventReader;
 import io.keyflow.coordinator.admin.AdminApi;
 import io.keyflow.coordinator.admin.BackgroundOperations;
 import io.keyflow.coordinator.admin.ClusterMetrics;
+import io.keyflow.coordinator.admin.DeploymentApi;
 import io.keyflow.coordinator.admin.LeaderLocator;
 import io.keyflow.coordinator.admin.LeaderRoutes;
 import io.keyflow.coordinator.admin.MembershipApi;
@@ -13,7 +15,9 @@ import io.keyflow.coordinator.admin.RejectedRecordApi;
 import io.keyflow.coordinator.config.CoordinatorConfig;
 import io.keyflow.coordinator.config.JobDeployment;
 import io.keyflow.coordinator.config.LoadedJobs;
-import io.keyflow.coordinator.config.SinkBindings;
+import io.keyflow.coordinator.config.SinkLookup;
+import io.keyflow.coordinator.deployment.JarUploads;
+import io.keyflow.coordinator.deployment.JobFollower;
 import io.keyflow.coordinator.health.DependencyProbes;
 import io.keyflow.coordinator.held.HeldEventRecords;
 import io.keyflow.coordinator.metadata.MetadataStateMachine;
@@ -42,8 +46,10 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
+import java.util.function.Supplier;
 
 /**
  * A coordinator process: connects the {@link Coordinator} logic to the Raft log, the sinks and the
@@ -68,9 +74,12 @@ public final class CoordinatorNode implements Closeable {
   private final Scheduler scheduler;
   private final List<HttpRoute> adminRoutes = new ArrayList<>();
   private BooleanSupplier isReady = () -> false;
+  private Supplier<JobDeployment> currentJob;
 
-  private CoordinatorNode(CoordinatorNodeConfig config, NodeEnvironment environment)
+  private CoordinatorNode(
+      CoordinatorNodeConfig config, NodeEnvironment environment, LoadedJobs jobs)
       throws IOException {
+    this.currentJob = jobs::getConfiguredJob;
     this.config = config;
     this.environment = environment;
     config.security().getCredentials().ifPresent(TlsCredentials::checkCoordinatorRole);
@@ -88,11 +97,13 @@ public final class CoordinatorNode implements Closeable {
   public static CoordinatorNode start(
       CoordinatorNodeConfig config,
       NodeEnvironment environment,
-      JobDeployment deployment,
+      LoadedJobs jobs,
       Function<String, CheckpointStore> storeFactory,
       Function<CheckpointReader, HeldEventReader> heldEventReaderFactory)
       throws IOException {
     CoordinatorConfig coordinatorConfig = config.createCoordinatorConfig();
+    JobDeployment deployment = jobs.getConfiguredJob();
+    var uploads = new JarUploads(config.node().dataDirectory().resolve("uploads"), storeFactory);
     Function<CoordinatorOperations, RestoreProcedure> restoreFactory =
         operations ->
             new RestoreProcedure(
@@ -102,22 +113,24 @@ public final class CoordinatorNode implements Closeable {
                 storeFactory,
                 heldEventReaderFactory,
                 environment);
-    var node = new CoordinatorNode(config, environment);
+    var node = new CoordinatorNode(config, environment, jobs);
     try {
       var coordinator =
           new Coordinator(
               coordinatorConfig,
               environment,
-              new LoadedJobs(deployment),
+              jobs,
               node.stateMachine,
               node.log,
               node.log.getGroup(),
-              DependencyProbes.createProbes(
-                  deployment.sources(),
-                  deployment.sinks().getSinks(),
-                  DependencyProbes.createStoreProbe(
-                      deployment.store(), node.stateMachine::getMetadata)),
-              node.createLeaderServices(deployment.store(), deployment.sinks(), restoreFactory));
+              node.createProbes(deployment),
+              node.createLeaderServices(
+                  deployment.store(),
+                  jobs.createSinkLookup(() -> node.stateMachine.getMetadata().getJob()),
+                  restoreFactory));
+      JobFollower jobFollower = coordinator.getJobFollower();
+      jobFollower.addListener(job -> coordinator.setDependencyProbes(node.createProbes(job)));
+      node.currentJob = jobFollower::getCurrentJob;
       coordinator.start();
 
       node.isReady = coordinator::isReady;
@@ -151,7 +164,7 @@ public final class CoordinatorNode implements Closeable {
                   coordinator,
                   deployment.store(),
                   environment,
-                  deployment.sinks().getUris(),
+                  () -> jobs.getSinkUris(coordinator.getMetadata().getJob()),
                   heldRecords),
               new LatestRecordReader(deployment.store(), environment),
               operations,
@@ -160,6 +173,9 @@ public final class CoordinatorNode implements Closeable {
       var leaderRoutes = new LeaderRoutes(locator, environment.getBlockingExecutor());
       node.adminRoutes.addAll(adminApi.createRoutes(leaderRoutes));
       node.adminRoutes.addAll(new MembershipApi(coordinator).createRoutes(leaderRoutes));
+      node.adminRoutes.addAll(
+          new DeploymentApi(coordinator, uploads, environment.getBlockingExecutor())
+              .createRoutes(leaderRoutes));
       node.adminRoutes.addAll(rejectedApi.createRoutes(leaderRoutes));
       return node;
     } catch (RuntimeException e) {
@@ -171,6 +187,11 @@ public final class CoordinatorNode implements Closeable {
   /** Returns the newest configuration that this coordinator knows. Does not block. */
   public CoordinatorConfiguration getCoordinators() {
     return log.getGroup().getConfiguration();
+  }
+
+  /** See {@link JobFollower#getCurrentJob}. */
+  public JobDeployment getCurrentJob() {
+    return currentJob.get();
   }
 
   public List<HttpRoute> getAdminRoutes() {
@@ -191,9 +212,16 @@ public final class CoordinatorNode implements Closeable {
     log.close();
   }
 
+  private Map<String, AccessProbe> createProbes(JobDeployment job) {
+    return DependencyProbes.createProbes(
+        job.sources(),
+        job.sinks().getSinks(),
+        DependencyProbes.createStoreProbe(job.store(), stateMachine::getMetadata));
+  }
+
   private LeaderService.Factory createLeaderServices(
       CheckpointStore store,
-      SinkBindings sinks,
+      SinkLookup sinks,
       Function<CoordinatorOperations, RestoreProcedure> restoreFactory) {
     LeaderService.Factory publishers =
         OutputPublisher.createFactory(environment, store, sinks, refusedOutput);

@@ -2,12 +2,15 @@ package io.keyflow.server;
 
 import io.keyflow.api.connector.CheckpointStore;
 import io.keyflow.api.connector.Source;
+import io.keyflow.checkpoint.OutputRecords;
 import io.keyflow.coordinator.CoordinatorNode;
 import io.keyflow.coordinator.CoordinatorNodeConfig;
 import io.keyflow.coordinator.config.JobDeployment;
+import io.keyflow.coordinator.config.LoadedJobs;
 import io.keyflow.coordinator.dashboard.Dashboard;
 import io.keyflow.http.ApiResponse;
 import io.keyflow.http.HttpRoute;
+import io.keyflow.protocol.manifest.JobCode;
 import io.keyflow.protocol.ownership.ClusterLocation;
 import io.keyflow.query.QueryServer;
 import io.keyflow.runtime.security.Permission;
@@ -50,13 +53,17 @@ public final class CoordinatorServer {
                 config.recovery(),
                 acceptsDisk),
             context.environment(),
-            new JobDeployment(
-                context.job().graph(),
-                context.computeFingerprint(),
-                sources,
-                context.createSinks(),
-                store,
-                location),
+            new LoadedJobs(
+                new JobDeployment(
+                    context.job().graph(),
+                    context.computeFingerprint(),
+                    describeConfiguredCode(context),
+                    sources,
+                    context.createSinks(),
+                    store,
+                    location),
+                new CoordinatorJobLoader(
+                    config, new JobRepository(store, config.node().dataDirectory()))),
             context::createStore,
             HeldEventScanner::new);
     try {
@@ -67,15 +74,30 @@ public final class CoordinatorServer {
     }
   }
 
+  /** Returns what the first deployment keeps, unless its request changes it. */
+  private static JobCode describeConfiguredCode(NodeContext context) {
+    return JobCode.newBuilder()
+        .setClassName(context.config().job().className())
+        .putAllParameters(context.config().job().parameters())
+        .putAllSourceUris(context.bindings().sourceUris())
+        .putAllSinkUris(context.bindings().sinkUris())
+        .removeSinkUris(OutputRecords.REJECTED_SINK)
+        .build();
+  }
+
   private static void startQueryServer(NodeContext context, CoordinatorNode node)
       throws IOException {
     KeyflowConfig config = context.config();
     var routes = new ArrayList<>(Dashboard.createRoutes());
-    routes.add(createJobRoute(context));
+    routes.add(
+        HttpRoute.get(
+            JobDescription.PATH,
+            Permission.READ,
+            _ -> CompletableFuture.completedFuture(describeJob(config, node.getCurrentJob()))));
     routes.addAll(node.getAdminRoutes());
     var backend =
         new RegistryBackend(
-            context.job().graph().getViewNames(),
+            () -> node.getCurrentJob().graph().getViewNames(),
             context.environment().getClock(),
             config.lease().getContactTimeout(),
             node::getCoordinators);
@@ -95,19 +117,18 @@ public final class CoordinatorServer {
         });
   }
 
-  private static HttpRoute createJobRoute(NodeContext context) {
+  private static ApiResponse describeJob(KeyflowConfig config, JobDeployment job) {
     var description =
         new JobDescription(
-            context.config().kafka().getOrDefault("bootstrap.servers", ""),
-            context.bindings().getInputTopic(),
-            context.job().graph().getViewNames(),
-            context.job().graph().stages().stream()
+            job.fingerprint(),
+            config.kafka().getOrDefault("bootstrap.servers", ""),
+            ConnectorBindings.of(job.graph(), job.code()).getInputTopic(),
+            job.graph().getViewNames(),
+            job.graph().stages().stream()
                 .collect(
                     Collectors.toMap(
                         stage -> stage.name(),
                         stage -> stage.views().stream().map(view -> view.name()).toList())));
-    ApiResponse response = ApiResponse.ofJson(200, Json.MAPPER.writeValueAsBytes(description));
-    return HttpRoute.get(
-        JobDescription.PATH, Permission.READ, _ -> CompletableFuture.completedFuture(response));
+    return ApiResponse.ofJson(200, Json.MAPPER.writeValueAsBytes(description));
   }
 }

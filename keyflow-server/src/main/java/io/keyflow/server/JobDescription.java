@@ -10,6 +10,7 @@ import java.util.Map;
  * @param viewsByStage the names of the views of each stage
  */
 public record JobDescription(
+    String fingerprint,
     String kafkaBootstrap,
     String topic,
     List<String> views,

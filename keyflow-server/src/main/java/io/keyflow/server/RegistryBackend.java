@@ -23,7 +23,7 @@ import org.jspecify.annotations.Nullable;
  * <p>Thread ownership: one thread calls {@link #refreshStatus}; any thread may read.
  */
 public final class RegistryBackend implements QueryBackend {
-  private final List<String> viewNames;
+  private final Supplier<List<String>> viewNames;
   private final Clock clock;
   private final Duration validity;
   private final Supplier<CoordinatorConfiguration> coordinators;
@@ -35,7 +35,7 @@ public final class RegistryBackend implements QueryBackend {
 
   /** The table stays current for {@code validity} without a leader, which covers a failover. */
   public RegistryBackend(
-      List<String> viewNames,
+      Supplier<List<String>> viewNames,
       Clock clock,
       Duration validity,
       Supplier<CoordinatorConfiguration> coordinators) {
@@ -105,6 +105,6 @@ public final class RegistryBackend implements QueryBackend {
 
   @Override
   public List<String> getViewNames() {
-    return viewNames;
+    return viewNames.get();
   }
 }

@@ -15,6 +15,8 @@ public enum AvailabilityLimit {
   /** The duration applies to all other keys. */
   FAULTY_KEY(
       "That key, until the cause is removed; no other waits for over %d s", Duration.ofSeconds(1)),
+  /** Like {@link #NO_KEY}, in an attempt that changes the job. */
+  DEPLOYMENT("None; no key waits for over %d s", Duration.ofSeconds(1)),
   /** The detection of a lost machine or an ended process, a lease and a restore. */
   QUICK_RECOVERY("All, for %d s at a time", Duration.ofSeconds(2)),
   ONE_RECOVERY("All, for %d s at a time", Duration.ofSeconds(5)),
@@ -39,7 +41,9 @@ public enum AvailabilityLimit {
     AvailabilityLimit limit =
         faults.stream().map(ChaosFault::getLimit).max(Enum::compareTo).orElseThrow();
     // The first fault can delay the replay, for which a recovery waits one second (R2).
-    return limit == QUICK_RECOVERY && faults.size() > 1 ? ONE_RECOVERY : limit;
+    return (limit == QUICK_RECOVERY || limit == DEPLOYMENT) && faults.size() > 1
+        ? ONE_RECOVERY
+        : limit;
   }
 
   /**

@@ -47,6 +47,12 @@ public enum ChaosFault {
    * SIGKILL of a drained worker or of another, as soon as the leader logs a step of the handoff.
    */
   WORKER_AT_HANDOFF,
+  /** The running jar is deployed again. */
+  DEPLOY,
+  /** SIGKILL of a worker as soon as the leader logs a phase of a deployment. */
+  WORKER_AT_DEPLOYMENT,
+  /** The same for the leader. The deployment must still succeed. */
+  LEADER_AT_DEPLOYMENT,
   /** No backup reaches one worker, until checkpoints complete without it. */
   UNREACHABLE_BACKUP(Requirement.BACKUPS),
   KILL_LEADER,
@@ -207,7 +213,9 @@ public enum ChaosFault {
           STALLED_READ,
           OVERSIZED_READ ->
           AvailabilityLimit.FAULTY_KEY;
+      case DEPLOY -> AvailabilityLimit.DEPLOYMENT;
       case KILL_WORKER,
+          LEADER_AT_DEPLOYMENT,
           KILL_WORKER_WITHOUT_STORE,
           WORKER_AT_UPLOAD,
           LOSE_MACHINE,
@@ -222,6 +230,7 @@ public enum ChaosFault {
           KILL_OWNER_AND_BACKUP,
           KILL_PROMOTED_BACKUP,
           WORKER_AT_HANDOFF,
+          WORKER_AT_DEPLOYMENT,
           ZOMBIE_WORKER,
           SLOW_WORKER,
           HANG_TASK,

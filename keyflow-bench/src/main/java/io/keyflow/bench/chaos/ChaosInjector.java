@@ -14,6 +14,8 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.FutureTask;
 import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
 
@@ -92,6 +94,9 @@ final class ChaosInjector {
         injector.killNode(injector.selectWorker());
       }
       case WORKER_AT_HANDOFF -> killWorkerDuringHandoff(injector.selectWorker());
+      case DEPLOY -> injector.deployJob();
+      case WORKER_AT_DEPLOYMENT -> killNodeDuringDeployment(injector.selectWorker());
+      case LEADER_AT_DEPLOYMENT -> killNodeDuringDeployment(leader);
       case UNREACHABLE_BACKUP -> disconnectBackup(injector.selectWorker());
       case KILL_LEADER -> injector.killNode(leader);
       case TERMINATE_LEADER -> injector.terminateNode(leader);
@@ -232,6 +237,21 @@ final class ChaosInjector {
         1,
         () -> injector.terminateNode(drained));
     injector.killNode(victim);
+  }
+
+  private void killNodeDuringDeployment(String victim) throws IOException, InterruptedException {
+    var deployment = new FutureTask<>(cluster::deployJob, true);
+    waitForLeaderEvent(
+        selectElement(
+            List.of("deployment_preparing", "deployment_switching", "deployment_starting")),
+        1,
+        () -> Thread.ofPlatform().daemon().start(deployment));
+    injector.killNode(victim);
+    try {
+      var _ = deployment.get();
+    } catch (ExecutionException e) {
+      throw new CommandException(String.valueOf(e.getCause()), e);
+    }
   }
 
   /** Checks M6. */

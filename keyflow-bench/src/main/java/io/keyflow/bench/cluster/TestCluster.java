@@ -6,8 +6,10 @@ import io.keyflow.bench.check.StoreChecker;
 import io.keyflow.bench.check.Violations;
 import io.keyflow.bench.load.LoadTarget;
 import io.keyflow.cli.CommandException;
+import io.keyflow.cli.Installation;
 import io.keyflow.cli.Polling;
 import io.keyflow.cli.admin.ClusterAccess;
+import io.keyflow.cli.deploy.DeploymentClient;
 import io.keyflow.cli.local.ClusterFile;
 import io.keyflow.cli.local.LocalCluster;
 import io.keyflow.cli.local.LocalClusterOptions;
@@ -15,10 +17,14 @@ import io.keyflow.cli.local.LocalNode;
 import io.keyflow.cli.local.NodeCustomizer;
 import io.keyflow.cli.local.NodeRole;
 import io.keyflow.connectors.Connectors;
+import io.keyflow.coordinator.deployment.DeploymentPhase;
+import io.keyflow.coordinator.deployment.DeploymentRequest;
+import io.keyflow.coordinator.deployment.DeploymentStatus;
 import io.keyflow.coordinator.status.WorkerStatus;
 import io.keyflow.runtime.config.CheckpointConfig;
 import io.keyflow.server.config.KeyflowConfig;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -179,6 +185,23 @@ public final class TestCluster implements AutoCloseable {
       throw new CommandException("The cluster has been closed.");
     }
     return processes.startCoordinator().name();
+  }
+
+  /** Deploys the jar with which the cluster was started, and returns once it serves. */
+  public void deployJob() {
+    Path jar =
+        Path.of(
+            processes
+                .getClusterFile()
+                .settings()
+                .getOrDefault("job.jar", Installation.getExamplesJar().toString()));
+    DeploymentStatus outcome =
+        new DeploymentClient(processes.getAdminClient(), AdminView.WAIT_TIMEOUT, _ -> {})
+            .deployJob(
+                DeploymentRequest.of(DeploymentClient.createId(), Map.of()), Optional.of(jar));
+    if (outcome.phase() != DeploymentPhase.DEPLOYED) {
+      throw new CommandException("The deployment has failed: " + outcome.message());
+    }
   }
 
   public CheckpointConfig getCheckpointConfig() {

@@ -211,7 +211,7 @@ final class LocalBenchmark implements AutoCloseable {
     long faultMillis = LoadClock.getMillis();
     kind.injectFault(injector);
     StepLog.printStep("Injected %s into %s", kind, injector.getAffectedNodes());
-    if (kind.movesKeyGroups()) {
+    if (kind.isPlanned()) {
       // The seconds before the move may have been good, and its checkpoint is part of its cost.
       cluster.getAdmin().waitForStatus("the handoff to end", status -> status.handoff() == null);
       Thread.sleep(TIME_AFTER_HANDOFF);

@@ -140,6 +140,12 @@ public final class FaultInjector {
     affectedNodes.addAll(nodes);
   }
 
+  /** Returns once the cluster runs its own jar as a new job. */
+  public void deployJob() {
+    affectedNodes.add("job");
+    cluster.deployJob();
+  }
+
   /** Stops the process, which never runs again. Undoing it starts a new one. */
   public void loseNode(String node) {
     cluster.getProcesses().sendSignal(node, "STOP");

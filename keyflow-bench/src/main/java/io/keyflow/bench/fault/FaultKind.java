@@ -40,6 +40,8 @@ public enum FaultKind {
   ROLLING_RESTART,
   /** As many workers join as the cluster has. */
   DOUBLE_WORKERS,
+  /** {@code keyflow deploy} of the running jar, which the nodes load and compile again. */
+  DEPLOY,
   /** A pause of a worker that is too short to justify a rollback. */
   SHORT_PAUSE,
   /** SIGKILL of every coordinator and worker, which start again at once. */
@@ -85,6 +87,7 @@ public enum FaultKind {
       case DRAIN_WORKER -> injector.drainWorker(injector.selectWorker());
       case ROLLING_RESTART -> injector.restartWorkersInTurn();
       case DOUBLE_WORKERS -> injector.doubleWorkers();
+      case DEPLOY -> injector.deployJob();
       case SHORT_PAUSE -> injector.pauseNode(injector.selectWorker(), SHORT_PAUSE_DURATION);
     }
   }
@@ -131,15 +134,19 @@ public enum FaultKind {
           LOSE_ZONE,
           PARTITION_MACHINES,
           WORKER_AND_LEADER,
+          DEPLOY,
           RESTART_ALL ->
           1;
       case SECOND_FAILURE -> 2;
     };
   }
 
-  /** Returns whether the fault is a planned move. */
-  public boolean movesKeyGroups() {
-    return this == DRAIN_WORKER || this == ROLLING_RESTART || this == DOUBLE_WORKERS;
+  /** Returns whether the fault is a planned move or a deployment. */
+  public boolean isPlanned() {
+    return this == DEPLOY
+        || this == DRAIN_WORKER
+        || this == ROLLING_RESTART
+        || this == DOUBLE_WORKERS;
   }
 
   @Override

@@ -30,6 +30,7 @@ import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Stream;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLException;
+import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 
 /**
@@ -191,6 +192,33 @@ public final class AdminClient implements AutoCloseable {
     throw new CommandException(
         "POST %s has not completed within %d s, and may still continue. `keyflow status` shows the cause."
             .formatted(path, timeout.toSeconds()));
+  }
+
+  /** A response of the leader, whatever its status code is. */
+  public record Reply(int statusCode, JsonNode body) {}
+
+  /**
+   * Sends one request to the last known leader: a GET, or else a POST of {@code body}. Returns
+   * empty if that node does not answer as the leader, after a wait for the next one.
+   */
+  public Optional<Reply> exchangeWithLeader(String path, @Nullable Object body) {
+    HttpRequest.Builder request = createRequest(leader, path).timeout(READ_TIMEOUT);
+    if (body != null) {
+      request
+          .timeout(REPEAT_INTERVAL)
+          .header("Content-Type", "application/json")
+          .POST(BodyPublishers.ofString(Json.MAPPER.writeValueAsString(body)));
+    }
+    try {
+      HttpResponse<String> response = exchangeRequest(request.build());
+      if (response.statusCode() != 307 && response.statusCode() != 503) {
+        return Optional.of(new Reply(response.statusCode(), Json.MAPPER.readTree(response.body())));
+      }
+    } catch (CommandException _) {
+      // The caller repeats the request, and has the timeout.
+    }
+    waitForLeader();
+    return Optional.empty();
   }
 
   private HttpResponse<String> postToLeader(String path, Object body, Duration timeout) {

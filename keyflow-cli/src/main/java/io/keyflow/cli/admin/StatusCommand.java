@@ -1,6 +1,7 @@
 package io.keyflow.cli.admin;
 
 import io.keyflow.runtime.SafeText;
+import java.time.Instant;
 import java.util.List;
 import java.util.Locale;
 import picocli.CommandLine.Command;
@@ -34,6 +35,7 @@ public final class StatusCommand extends ReportCommand {
                     "lag_ms",
                     "source_lag_records",
                     "rejected_record_count")));
+    text.append(describeJob(status));
     text.append('\n')
         .append(
             formatFields(
@@ -115,6 +117,29 @@ public final class StatusCommand extends ReportCommand {
     }
     for (JsonNode gap : status.path("redundancy_gaps")) {
       text.append("\nReduced redundancy: %s\n".formatted(SafeText.escapeLine(gap.asString())));
+    }
+    return text.toString();
+  }
+
+  private static String describeJob(JsonNode status) {
+    var text = new StringBuilder();
+    JsonNode code = status.path("job_code");
+    if (code.hasNonNull("deployment_id")) {
+      text.append(
+          "\nJob %s, deployed at %s from the jar with SHA-256 %s. The nodes' job.jar is not used.\n"
+              .formatted(
+                  SafeText.escapeLine(code.path("class_name").asString()),
+                  Instant.ofEpochSecond(code.path("deploy_time_ms").asLong() / 1000),
+                  code.path("jar_sha256").asString()));
+    }
+    if (status.hasNonNull("deployment")) {
+      JsonNode deployment = status.path("deployment");
+      text.append(
+          "\nDeployment %s is %s. %s\n"
+              .formatted(
+                  deployment.path("id").asString(),
+                  deployment.path("phase").asString(),
+                  SafeText.escapeLine(deployment.path("message").asString())));
     }
     return text.toString();
   }

@@ -68,7 +68,7 @@ public final class ProduceCommand implements Runnable {
   private JobDescription fetchJobDescription() {
     if (clusterOptions.getDirectory().isPresent()) {
       ClusterFile cluster = ClusterFile.readFrom(clusterOptions.getDirectory().get());
-      return new JobDescription(cluster.kafkaBootstrap(), cluster.topic(), List.of(), Map.of());
+      return new JobDescription("", cluster.kafkaBootstrap(), cluster.topic(), List.of(), Map.of());
     }
     try (var client = new AdminClient(clusterOptions.resolveAccess())) {
       return Json.MAPPER.treeToValue(client.getJson(JobDescription.PATH), JobDescription.class);

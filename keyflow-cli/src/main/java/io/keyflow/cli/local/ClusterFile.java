@@ -3,6 +3,7 @@ package io.keyflow.cli.local;
 import io.keyflow.cli.CommandException;
 import io.keyflow.cli.PrivateFiles;
 import io.keyflow.cli.admin.ClusterAccess;
+import io.keyflow.server.ConnectorBindings;
 import io.keyflow.server.Json;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -47,6 +48,13 @@ public record ClusterFile(
 
   void writeTo(Path directory) {
     PrivateFiles.replaceFile(directory.resolve(FILE_NAME), Json.MAPPER.writeValueAsString(this));
+  }
+
+  /** Creates the topics that {@code uris} name and the local Kafka lacks. Returns whether any. */
+  public boolean createMissingTopics(List<String> uris) {
+    List<LocalNode> brokers = selectRunningNodes(NodeRole.KAFKA);
+    List<String> topics = ConnectorBindings.selectTopics(uris.stream()).toList();
+    return !brokers.isEmpty() && !topics.isEmpty() && LocalKafka.addTopics(brokers, topics, topic);
   }
 
   public List<LocalNode> selectNodes(NodeRole role) {

@@ -1,5 +1,7 @@
 package io.keyflow.cli.local;
 
+import static java.util.Objects.requireNonNull;
+
 import io.keyflow.cli.CommandException;
 import io.keyflow.cli.Installation;
 import io.keyflow.cli.Polling;
@@ -83,6 +85,29 @@ final class LocalKafka {
       return metadata.getProperty("cluster.id", "");
     } catch (IOException e) {
       throw new UncheckedIOException(e);
+    }
+  }
+
+  /**
+   * Creates the missing ones of {@code topics} like {@code model}. Returns whether there were any.
+   */
+  static boolean addTopics(List<LocalNode> brokers, Collection<String> topics, String model) {
+    LocalNode broker = brokers.getFirst();
+    try (Admin admin = Admin.create(Map.of("bootstrap.servers", broker.respAddress()))) {
+      Set<String> existingTopics = awaitResult(broker, admin.listTopics().names());
+      if (existingTopics.containsAll(topics)) {
+        return false;
+      }
+      int partitionCount =
+          existingTopics.contains(model)
+              ? requireNonNull(
+                      awaitResult(broker, admin.describeTopics(List.of(model)).allTopicNames())
+                          .get(model))
+                  .partitions()
+                  .size()
+              : 1;
+      createTopics(brokers, topics, partitionCount);
+      return true;
     }
   }
 

@@ -23,7 +23,12 @@ public interface JobLoader {
       };
 
   /** {@code unloadAction} frees the job's classes and files. */
-  record LoadedGraph(JobGraph graph, Runnable unloadAction) {}
+  record LoadedGraph(JobGraph graph, ClassLoader classLoader, Runnable unloadAction) {
+    /** Creates the result for a job whose classes are on the class path. */
+    public LoadedGraph(JobGraph graph, Runnable unloadAction) {
+      this(graph, ClassLoader.getSystemClassLoader(), unloadAction);
+    }
+  }
 
   /**
    * Fetches the job's jar from the store, and builds its graph. Blocks.

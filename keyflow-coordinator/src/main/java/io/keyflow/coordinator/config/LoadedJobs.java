@@ -88,8 +88,7 @@ public final class LoadedJobs {
     boolean isAdded = false;
     try {
       JobCode code = binder.apply(loaded.graph());
-      var entry =
-          new Entry(bindJob(loaded.graph(), job.getFingerprint(), code), loaded.unloadAction());
+      var entry = new Entry(bindJob(loaded, job.getFingerprint(), code), loaded.unloadAction());
       Entry earlier = entriesByJarName.putIfAbsent(code.getJarName(), entry);
       isAdded = earlier == null;
       return requireNonNullElse(earlier, entry).job();
@@ -154,20 +153,25 @@ public final class LoadedJobs {
     };
   }
 
-  private JobDeployment bindJob(JobGraph graph, String fingerprint, JobCode code) {
+  private JobDeployment bindJob(JobLoader.LoadedGraph loaded, String fingerprint, JobCode code) {
+    JobGraph graph = loaded.graph();
     Map<String, Source> sources = new TreeMap<>();
     for (SourceNode<?> source : graph.sources()) {
       Source connector = source.connector();
       sources.put(
           source.name(),
           connector != null
-              ? connector
+              ? ConnectorProxy.wrapConnector(Source.class, connector, loaded.classLoader())
               : loader.createSource(code.getSourceUrisOrThrow(source.name())));
     }
     Map<String, Sink> jobSinks = new TreeMap<>();
     for (SinkNode sink : graph.sinks()) {
       Optional.ofNullable(sink.connector())
-          .ifPresent(connector -> jobSinks.put(sink.name(), connector));
+          .ifPresent(
+              connector ->
+                  jobSinks.put(
+                      sink.name(),
+                      ConnectorProxy.wrapConnector(Sink.class, connector, loaded.classLoader())));
     }
     return new JobDeployment(
         graph,

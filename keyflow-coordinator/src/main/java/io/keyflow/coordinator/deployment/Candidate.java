@@ -4,19 +4,24 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
 import io.keyflow.api.connector.AccessProbe;
+import io.keyflow.api.connector.CheckpointStore;
 import io.keyflow.checkpoint.JobJars;
+import io.keyflow.checkpoint.ManifestStore;
 import io.keyflow.coordinator.config.JobDeployment;
 import io.keyflow.coordinator.config.LoadedJobs;
 import io.keyflow.coordinator.metadata.MetadataQueries;
 import io.keyflow.coordinator.source.SourceSurvey;
+import io.keyflow.protocol.manifest.InputPosition;
 import io.keyflow.protocol.manifest.JobCode;
 import io.keyflow.protocol.manifest.JobDescriptor;
 import io.keyflow.protocol.manifest.SplitId;
 import io.keyflow.protocol.metadata.ClusterMetadata;
+import io.keyflow.protocol.metadata.CompletedCheckpoint;
 import io.keyflow.runtime.Failures;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.HexFormat;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
@@ -28,22 +33,23 @@ import java.util.Set;
  * @param previousJob empty if this coordinator has not loaded that job
  * @param survey empty if both jobs read the same sources
  * @param surveyedSplits the splits that had a position at the time of the survey
+ * @param earlierInput the positions of some seconds ago, after which there is input to warm up on
  */
 record Candidate(
     JobDeployment job,
     JobDescriptor previous,
     Optional<JobDeployment> previousJob,
     Optional<SourceSurvey> survey,
-    Set<SplitId> surveyedSplits) {
+    Set<SplitId> surveyedSplits,
+    InputPosition earlierInput) {
   /** Stores the jar under the name that {@code template} has, and loads its job. Blocks. */
-  static Candidate loadCandidate(
+  static JobDeployment loadJob(
       LoadedJobs jobs,
-      ClusterMetadata metadata,
+      JobDescriptor previous,
       DeploymentRequest request,
       JarSource jar,
       JobCode template)
       throws IOException {
-    JobDescriptor previous = metadata.getJob();
     JobCode running = previous.hasCode() ? previous.getCode() : jobs.getConfiguredJob().code();
     JobCode.Builder builder = request.createCode(running).mergeFrom(template);
     try (InputStream content = jar.openJar(builder.getClassName())) {
@@ -51,17 +57,26 @@ record Candidate(
           JobJars.writeJar(jobs.getConfiguredJob().store(), builder.getJarName(), content));
     }
     JobCode code = builder.build();
-    JobDeployment job =
-        jobs.loadJob(
-            JobDescriptor.newBuilder()
-                .setFingerprint(computeFingerprint(code))
-                .setCode(code)
-                .build(),
-            graph -> request.bindConnectors(code, graph, running));
+    return jobs.loadJob(
+        JobDescriptor.newBuilder().setFingerprint(computeFingerprint(code)).setCode(code).build(),
+        graph -> request.bindConnectors(code, graph, running));
+  }
+
+  /** Returns the candidate of a loaded job whose new sources and sinks answer. Blocks. */
+  static Candidate probeConnectors(LoadedJobs jobs, ClusterMetadata metadata, JobDeployment job)
+      throws IOException {
+    JobDescriptor previous = metadata.getJob();
     Optional<JobDeployment> previousJob =
         jobs.findJob(previous)
             .filter(loaded -> loaded.fingerprint().equals(previous.getFingerprint()));
-    var candidate = new Candidate(job, previous, previousJob, Optional.empty(), Set.of());
+    var candidate =
+        new Candidate(
+            job,
+            previous,
+            previousJob,
+            Optional.empty(),
+            Set.of(),
+            readEarlierInput(job.store(), metadata));
     candidate.probeNewSinks();
     return candidate.hasSameSources() ? candidate : candidate.surveySources(metadata);
   }
@@ -73,13 +88,26 @@ record Candidate(
         previous,
         previousJob,
         Optional.of(SourceSurvey.surveySources(job.sources(), metadata)),
-        MetadataQueries.indexBySplit(metadata.getInput()).keySet());
+        MetadataQueries.indexBySplit(metadata.getInput()).keySet(),
+        earlierInput);
   }
 
   /** The survey can lack a split that the running job has discovered or renamed since. */
   boolean isSurveyOutdated(ClusterMetadata metadata) {
     return survey.isPresent()
         && !surveyedSplits.equals(MetadataQueries.indexBySplit(metadata.getInput()).keySet());
+  }
+
+  /** The latest snapshot can be new, so this reads the one before it, unless that has expired. */
+  private static InputPosition readEarlierInput(CheckpointStore store, ClusterMetadata metadata) {
+    List<CompletedCheckpoint> snapshots =
+        metadata.getCheckpointsList().stream().filter(MetadataQueries::hasSnapshot).toList();
+    String name = snapshots.get(Math.max(0, snapshots.size() - 2)).getManifestName();
+    try {
+      return new ManifestStore(store).readStoredManifest(name).getInput();
+    } catch (IOException _) {
+      return metadata.getInput();
+    }
   }
 
   /** The jar's name is unique, so a return to an earlier jar also gets a new fingerprint. */

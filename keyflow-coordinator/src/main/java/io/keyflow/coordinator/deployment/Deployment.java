@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.keyflow.checkpoint.JobJars;
 import io.keyflow.coordinator.checkpoint.CheckpointController;
+import io.keyflow.coordinator.config.JobDeployment;
 import io.keyflow.coordinator.leader.BlockingCaller;
 import io.keyflow.coordinator.leader.LeaderContext;
 import io.keyflow.coordinator.membership.Membership;
@@ -24,6 +25,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -50,8 +52,10 @@ final class Deployment {
   private long phaseStartNanos;
   private String message = "";
   private List<String> changes = List.of();
+  private volatile List<String> connectorUris = List.of();
   private @Nullable Candidate candidate;
   private @Nullable DeploymentPlan plan;
+  private Optional<PreparedJob> preparation = Optional.empty();
   private Optional<JobChange> dueChange = Optional.empty();
 
   /** The attempt that this deployment has proposed, until the log shows the outcome. */
@@ -85,7 +89,16 @@ final class Deployment {
             .build();
     context.getJobs().pinJar(jarName);
     context.callBlocking(
-        () -> Candidate.loadCandidate(context.getJobs(), metadata, request, jar, template),
+        () -> {
+          JobDeployment job =
+              Candidate.loadJob(context.getJobs(), metadata.getJob(), request, jar, template);
+          connectorUris =
+              Stream.concat(
+                      job.code().getSourceUrisMap().values().stream(),
+                      job.code().getSinkUrisMap().values().stream())
+                  .toList();
+          return Candidate.probeConnectors(context.getJobs(), metadata, job);
+        },
         this::checkCandidate,
         failure -> {
           if (phase == DeploymentPhase.LOADING) {
@@ -95,18 +108,15 @@ final class Deployment {
   }
 
   DeploymentStatus getStatus() {
-    return new DeploymentStatus(request.id(), phase, changes, message);
+    return new DeploymentStatus(request.id(), phase, changes, message, connectorUris);
   }
 
   DeploymentPhase getPhase() {
     return phase;
   }
 
-  /** Returns the change that the workers should prepare. */
-  Optional<JobChange> findPreparedChange() {
-    return phase.isPending() && plan != null
-        ? Optional.of(plan.createChange(false))
-        : Optional.empty();
+  Optional<PreparedJob> findPreparation() {
+    return preparation;
   }
 
   /** Returns the attempt to propose in this step. */
@@ -173,6 +183,13 @@ final class Deployment {
   private void checkCandidate(Candidate loaded) {
     if (phase == DeploymentPhase.LOADING
         && createPlan(loaded, MetadataQueries.getRestorableInput(context.getMetadata()))) {
+      JobChange change = requireNonNull(plan).createChange(false);
+      preparation =
+          Optional.of(
+              request.skipWarmUp()
+                  ? new PreparedJob(change.job(), List.of())
+                  : PreparedJob.rewindSplits(
+                      change, context.getMetadata().getInput(), loaded.earlierInput()));
       changePhase(request.check() ? DeploymentPhase.CHECKED : DeploymentPhase.PREPARING, "");
     }
   }
@@ -197,15 +214,15 @@ final class Deployment {
   }
 
   private void continueSwitch(Candidate loaded, JobDescriptor running) {
-    JobDescriptor job = requireNonNull(plan).createChange(false).job();
+    JobDescriptor job = preparation.orElseThrow().job();
     Optional<String> failure = findWorkerFailure(job);
-    Optional<String> preparation = describePreparation(job);
+    Optional<String> unprepared = describeUnpreparedWorkers(job);
     if (!running.equals(loaded.previous())) {
       refuseJob("A restore or a restart has changed the job meanwhile. Repeat the command.");
     } else if (failure.isPresent()) {
       refuseJob(failure.get());
-    } else if (preparation.isPresent()) {
-      changePhase(DeploymentPhase.PREPARING, preparation.get());
+    } else if (unprepared.isPresent()) {
+      changePhase(DeploymentPhase.PREPARING, unprepared.get());
     } else if (loaded.isSurveyOutdated(context.getMetadata())) {
       changePhase(DeploymentPhase.PREPARING, "the splits of the sources are being listed");
       ClusterMetadata metadata = context.getMetadata();
@@ -230,7 +247,7 @@ final class Deployment {
   }
 
   /** Without members, the standbys test the job. Otherwise they may load it later. */
-  private Optional<String> describePreparation(JobDescriptor job) {
+  private Optional<String> describeUnpreparedWorkers(JobDescriptor job) {
     List<WorkerSession> unprepared =
         (membership.isJobStopped() ? membership.getStandbys() : membership.getMembers())
             .stream().filter(worker -> !worker.canRunJob(job)).toList();
@@ -317,6 +334,7 @@ final class Deployment {
     if (!next.isPending()) {
       candidate = null; // It refers to the classes of both jobs.
       plan = null;
+      preparation = Optional.empty();
       dueChange = Optional.empty();
       close();
     }

@@ -74,7 +74,8 @@ public final class DeploymentController implements LeaderComponent {
                 ? DeploymentPhase.DEPLOYED
                 : DeploymentPhase.STARTING,
             List.of(),
-            Deployment.describeStart(context)));
+            Deployment.describeStart(context),
+            List.of()));
   }
 
   /** Returns the latest deployment of this term, unless it has ended. */
@@ -82,9 +83,8 @@ public final class DeploymentController implements LeaderComponent {
     return findLatest().map(Deployment::getStatus).filter(status -> !status.phase().isFinal());
   }
 
-  /** Returns the change that the workers should prepare. */
-  public Optional<JobChange> findPreparedChange() {
-    return findLatest().flatMap(Deployment::findPreparedChange);
+  public Optional<PreparedJob> findPreparation() {
+    return findLatest().flatMap(Deployment::findPreparation);
   }
 
   /** Returns whether optional moves should wait for the attempt of a deployment. */

@@ -24,6 +24,7 @@ import org.jspecify.annotations.Nullable;
  * @param sources by name, the URIs of sources and reference tables
  * @param dropStates each is a stage's name, a slash and a state's name
  * @param check only report the changes
+ * @param skipWarmUp the workers only load the job
  */
 public record DeploymentRequest(
     String id,
@@ -35,7 +36,8 @@ public record DeploymentRequest(
     Map<String, String> sinks,
     Set<String> dropStages,
     Set<String> dropStates,
-    boolean check) {
+    boolean check,
+    boolean skipWarmUp) {
   private static final Pattern ID = Pattern.compile("[0-9A-Za-z-]{1,64}");
 
   /** Takes a null collection, which JSON has for an omitted field, as empty. */
@@ -52,7 +54,7 @@ public record DeploymentRequest(
   /** Returns a request that changes only the jar and {@code parameters}. */
   public static DeploymentRequest of(String id, Map<String, String> parameters) {
     return new DeploymentRequest(
-        id, null, null, parameters, Set.of(), Map.of(), Map.of(), Set.of(), Set.of(), false);
+        id, null, null, parameters, Set.of(), Map.of(), Map.of(), Set.of(), Set.of(), false, false);
   }
 
   static void checkId(@Nullable String id) {

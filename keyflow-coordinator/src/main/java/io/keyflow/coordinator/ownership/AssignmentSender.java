@@ -1,7 +1,7 @@
 package io.keyflow.coordinator.ownership;
 
 import com.google.protobuf.ByteString;
-import io.keyflow.coordinator.deployment.JobChange;
+import io.keyflow.coordinator.deployment.PreparedJob;
 import io.keyflow.coordinator.leader.LeaderComponent;
 import io.keyflow.coordinator.leader.LeaderContext;
 import io.keyflow.coordinator.leader.StepPhase;
@@ -42,8 +42,8 @@ public final class AssignmentSender implements LeaderComponent {
       LeaderContext context,
       Membership membership,
       PreviewSender previews,
-      Supplier<Optional<JobChange>> preparedChange) {
-    jobPlans = new JobPlanSender(context, membership, preparedChange);
+      Supplier<Optional<PreparedJob>> preparation) {
+    jobPlans = new JobPlanSender(context, membership, preparation);
     this.context = context;
     this.membership = membership;
     this.previews = previews;

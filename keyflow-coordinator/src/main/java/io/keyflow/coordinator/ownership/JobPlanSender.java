@@ -2,7 +2,7 @@ package io.keyflow.coordinator.ownership;
 
 import static java.util.Objects.requireNonNull;
 
-import io.keyflow.coordinator.deployment.JobChange;
+import io.keyflow.coordinator.deployment.PreparedJob;
 import io.keyflow.coordinator.leader.LeaderContext;
 import io.keyflow.coordinator.membership.Membership;
 import io.keyflow.coordinator.membership.WorkerSession;
@@ -27,7 +27,7 @@ final class JobPlanSender {
 
   private final LeaderContext context;
   private final Membership membership;
-  private final Supplier<Optional<JobChange>> preparedChange;
+  private final Supplier<Optional<PreparedJob>> preparation;
   private final Map<WorkerSession, Delivery> deliveries = new WeakHashMap<>();
   private JobPlan plan = JobPlan.getDefaultInstance();
   private long version;
@@ -35,28 +35,27 @@ final class JobPlanSender {
   private Map<String, List<SplitId>> candidateSplitsBySource = Map.of();
 
   JobPlanSender(
-      LeaderContext context, Membership membership, Supplier<Optional<JobChange>> preparedChange) {
+      LeaderContext context, Membership membership, Supplier<Optional<PreparedJob>> preparation) {
     this.context = context;
     this.membership = membership;
-    this.preparedChange = preparedChange;
+    this.preparation = preparation;
   }
 
   /** Call it in every step, before any {@code AttemptPlan} is sent. */
   void sendPlans() {
     JobDescriptor job = context.getMetadata().getJob();
-    Optional<JobChange> change =
-        preparedChange
-            .get()
-            .filter(next -> !next.job().getFingerprint().equals(job.getFingerprint()));
-    JobDescriptor candidate = change.map(JobChange::job).orElse(JobDescriptor.getDefaultInstance());
+    Optional<PreparedJob> prepared =
+        preparation.get().filter(next -> !next.job().getFingerprint().equals(job.getFingerprint()));
+    JobDescriptor candidate =
+        prepared.map(PreparedJob::job).orElse(JobDescriptor.getDefaultInstance());
     if (!plan.getJob().equals(job) || !plan.getCandidate().equals(candidate)) {
       version++;
       JobPlan.Builder builder = JobPlan.newBuilder().setJob(job);
-      change.ifPresent(_ -> builder.setCandidate(candidate));
+      prepared.ifPresent(_ -> builder.setCandidate(candidate));
       plan = builder.build();
       candidateSplits = new LinkedHashMap<>();
-      change.stream()
-          .flatMap(next -> next.listSplits(context.getMetadata().getInput()).stream())
+      prepared.stream()
+          .flatMap(next -> next.warmUpSplits().stream())
           .forEach(split -> candidateSplits.put(split.getId(), split));
       candidateSplitsBySource =
           candidateSplits.keySet().stream()

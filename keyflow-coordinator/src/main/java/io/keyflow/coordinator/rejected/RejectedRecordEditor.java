@@ -21,6 +21,7 @@ import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.LongConsumer;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
@@ -35,16 +36,16 @@ public final class RejectedRecordEditor {
   private final CheckpointStore store;
   private final ControlObjects objects;
   private final Clock clock;
-  private final Map<String, String> sinkUris;
+  private final Supplier<Map<String, String>> sinkUris;
 
   public RejectedRecordEditor(CheckpointStore store, NodeEnvironment environment) {
-    this(store, environment, Map.of());
+    this(store, environment, Map::of);
   }
 
   /** {@code sinkUris} are the job's present bindings, which a resubmission of output follows. */
   public RejectedRecordEditor(
-      CheckpointStore store, NodeEnvironment environment, Map<String, String> sinkUris) {
-    this.sinkUris = new TreeMap<>(sinkUris);
+      CheckpointStore store, NodeEnvironment environment, Supplier<Map<String, String>> sinkUris) {
+    this.sinkUris = sinkUris;
     this.store = store;
     this.objects = new ControlObjects(store, environment.getRandom());
     this.clock = environment.getClock();
@@ -132,9 +133,11 @@ public final class RejectedRecordEditor {
   /** Output follows its destination to a renamed or rebound sink (R3). */
   private String findPresentSink(ResubmittedRecord record) {
     List<String> names =
-        sinkUris.keySet().stream()
-            .filter(name -> record.getSinkUri().equals(sinkUris.get(name)))
-            .toList();
+        new TreeMap<>(sinkUris.get())
+            .entrySet().stream()
+                .filter(uri -> record.getSinkUri().equals(uri.getValue()))
+                .map(Map.Entry::getKey)
+                .toList();
     return names.isEmpty() || names.contains(record.getSink())
         ? record.getSink()
         : names.getFirst();

@@ -22,6 +22,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ObjectNode;
@@ -65,7 +66,7 @@ public final class RejectedRecordService {
       CoordinatorOperations operations,
       CheckpointStore store,
       NodeEnvironment environment,
-      Map<String, String> sinkUris,
+      Supplier<Map<String, String>> sinkUris,
       List<HeldRecords> heldRecords) {
     this.operations = operations;
     this.store = store;

@@ -141,7 +141,7 @@ public final class LeaderSession implements ControlServer.Listener {
             membership,
             tracker,
             leases,
-            new AssignmentSender(context, membership, previews, deployments::findPreparedChange),
+            new AssignmentSender(context, membership, previews, deployments::findPreparation),
             notifier,
             redundancy,
             new LogKeepAlive(context),
@@ -226,7 +226,7 @@ public final class LeaderSession implements ControlServer.Listener {
   }
 
   public ClusterStatus getStatus() {
-    return statusReporter.createStatus(getWaitReasons());
+    return statusReporter.createStatus(getWaitReasons(), deployments.findOpenStatus());
   }
 
   public List<CheckpointStatus> getCheckpoints() {

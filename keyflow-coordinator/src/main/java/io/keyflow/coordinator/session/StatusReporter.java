@@ -3,6 +3,7 @@ package io.keyflow.coordinator.session;
 import io.keyflow.coordinator.attempt.RecoveryTracker;
 import io.keyflow.coordinator.balance.LoadMonitor;
 import io.keyflow.coordinator.checkpoint.CheckpointController;
+import io.keyflow.coordinator.deployment.DeploymentStatus;
 import io.keyflow.coordinator.health.HealthMonitor;
 import io.keyflow.coordinator.leader.LeaderContext;
 import io.keyflow.coordinator.membership.Membership;
@@ -20,13 +21,17 @@ import io.keyflow.protocol.assignment.KeyGroupSets;
 import io.keyflow.protocol.control.WorkerAssignment;
 import io.keyflow.protocol.control.WorkerPhase;
 import io.keyflow.protocol.control.WorkerStatistics;
+import io.keyflow.protocol.manifest.JobCode;
+import io.keyflow.protocol.manifest.JobDescriptor;
 import io.keyflow.protocol.metadata.ClusterMetadata;
 import io.keyflow.protocol.metadata.CompletedCheckpoint;
 import io.keyflow.protocol.metadata.ReplicatedCheckpoint;
 import io.keyflow.routing.KeyGroupRange;
+import io.keyflow.runtime.SafeText;
 import java.util.BitSet;
 import java.util.EnumSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.ToDoubleFunction;
 import java.util.function.ToLongFunction;
@@ -82,7 +87,7 @@ final class StatusReporter {
     this.checkpoints = checkpoints;
   }
 
-  ClusterStatus createStatus(List<WaitReason> waitReasons) {
+  ClusterStatus createStatus(List<WaitReason> waitReasons, Optional<DeploymentStatus> deployment) {
     ClusterMetadata metadata = context.getMetadata();
     boolean hasCheckpoint = metadata.getCheckpointsCount() > 0;
     CompletedCheckpoint latest =
@@ -100,6 +105,13 @@ final class StatusReporter {
         metadata.getClusterId(),
         metadata.getJob().getName(),
         metadata.getJob().getFingerprint(),
+        describeJob(metadata.getJob()),
+        deployment
+            .map(
+                open ->
+                    new ClusterStatus.DeploymentSummary(
+                        open.id(), open.phase().name(), SafeText.escapeLine(open.message())))
+            .orElse(null),
         context.getAttemptNumber().value(),
         context.getEpoch().value(),
         metadata.hasHandoff()
@@ -271,5 +283,17 @@ final class StatusReporter {
         worker.getAttemptReport().getPhase() == WorkerPhase.WORKER_PHASE_CAUGHT_UP
             && worker.getAttemptReport().getLeaseHeld();
     return isServing ? WorkerStatus.State.SERVING : WorkerStatus.State.CATCHING_UP;
+  }
+
+  private ClusterStatus.JobSummary describeJob(JobDescriptor job) {
+    JobCode code = job.getCode();
+    return job.hasCode()
+        ? new ClusterStatus.JobSummary(
+            code.getClassName(),
+            code.getJarSha256(),
+            code.getDeploymentId(),
+            code.getRequestTimeMillis())
+        : new ClusterStatus.JobSummary(
+            context.getJobs().getConfiguredJob().code().getClassName(), null, null, null);
   }
 }

@@ -6,6 +6,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * The leader's view of the cluster.
  *
+ * @param deployment the one in progress
  * @param attempt 0 before the first attempt
  * @param ownershipEpoch rises with every attempt and every handoff
  * @param handoff the one in progress
@@ -32,6 +33,8 @@ public record ClusterStatus(
     String clusterId,
     String job,
     String jobFingerprint,
+    JobSummary jobCode,
+    @Nullable DeploymentSummary deployment,
     long attempt,
     long ownershipEpoch,
     @Nullable HandoffSummary handoff,
@@ -64,6 +67,16 @@ public record ClusterStatus(
     List<ZoneStatus> zones,
     List<WorkerStatus> workers,
     List<RecoveryTimeline> recoveries) {
+
+  /** All but {@code className} are null while the nodes run the job of their configuration. */
+  public record JobSummary(
+      String className,
+      @Nullable String jarSha256,
+      @Nullable String deploymentId,
+      @Nullable Long deployTimeMs) {}
+
+  /** {@code message} names what the phase waits for, and may be empty. */
+  public record DeploymentSummary(String id, String phase, String message) {}
 
   /** {@code phase} is PREPARING, COMMITTED or SWITCHED. */
   public record HandoffSummary(long epoch, String phase, String cause) {}

@@ -14,7 +14,7 @@ const signInForm = document.getElementById("sign-in");
 const tokenInput = document.getElementById("token");
 /** Undefined while the latest request has failed. */
 let currentStatus;
-let job;
+let jobFingerprint;
 
 /** After a failure, calls `onFailure` with the error and a sentence that dates what the elements show. */
 async function pollForever(elementIds, refresh, onFailure) {
@@ -40,9 +40,11 @@ async function refreshStatus() {
   updateLookup(currentStatus);
   renderCoordinators(currentStatus.coordinators);
   renderRecoveries(currentStatus.recoveries.toReversed());
-  if (!job) {
-    job = await fetchJson("/v1/job");
-    startLookup(job);
+  if (jobFingerprint !== currentStatus.job_fingerprint) {
+    const job = await fetchJson("/v1/job");
+    // This coordinator may still be loading a deployed job.
+    if (job.fingerprint === currentStatus.job_fingerprint || !jobFingerprint) startLookup(job);
+    jobFingerprint = currentStatus.job_code.deployment_id ? job.fingerprint : currentStatus.job_fingerprint;
   }
 }
 

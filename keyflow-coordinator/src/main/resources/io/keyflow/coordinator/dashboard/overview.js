@@ -22,8 +22,16 @@ function describeHeldKeys(status) {
   return [count > 0 ? `${count}, ${formatBytes(status.held_bytes)}` : "None", count > 0];
 }
 
+function describeJob({ job_code: code, deployment }) {
+  if (deployment) return [`Deployment ${deployment.phase}${deployment.message ? `: ${deployment.message}` : ""}`, true];
+  const name = code.class_name.split(".").at(-1);
+  if (!code.deployment_id) return [name, false];
+  return [`${name}, jar ${code.jar_sha256.slice(0, 12)}, deployed ${new Date(code.deploy_time_ms).toLocaleString()}`, false];
+}
+
 /** Each function returns a fact's text, and whether it needs attention. */
 const FACTS = {
+  Job: describeJob,
   Redundancy: ({ redundancy_gaps: gaps }) => [gaps.join(" ") || "One machine can be lost", gaps.length > 0],
   Backups: ({ unprotected_key_group_count: count, underprotected_key_group_count: partialCount }) => {
     if (count > 0) return [`${count} key groups have none`, true];

@@ -238,7 +238,9 @@ class RejectedRecordStoreTest {
         1, "{\"sink\":\"a\",\"sink_uri\":\"kafka:first\",\"cause\":\"c\",\"value\":\"v\"}");
     var swapped =
         new RejectedRecordEditor(
-            leader.store, leader.environment, Map.of("a", "kafka:second", "b", "kafka:first"));
+            leader.store,
+            leader.environment,
+            () -> Map.of("a", "kafka:second", "b", "kafka:first"));
 
     assertThat(
             swapped

@@ -307,7 +307,7 @@ final class RestoreFixture implements ReplicatedLog, CoordinatorGroup {
             Duration.ZERO,
             services::getStore,
             services.events::runFor);
-    records = new RejectedRecordService(operations, store, process, Map.of(), List.of());
+    records = new RejectedRecordService(operations, store, process, Map::of, List.of());
     coordinator.start();
     startNextTerm();
   }

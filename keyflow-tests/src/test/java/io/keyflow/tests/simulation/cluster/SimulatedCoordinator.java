@@ -96,7 +96,7 @@ public final class SimulatedCoordinator {
     coordinator.start();
     RegistryBackend backend =
         new RegistryBackend(
-            graph.getViewNames(),
+            () -> coordinator.getJobFollower().getCurrentJob().graph().getViewNames(),
             process.getClock(),
             sections.lease().getContactTimeout(),
             log::getConfiguration);
