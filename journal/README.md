@@ -17,6 +17,7 @@ Each bug of 0.2.0 has a file of its own, which the table omits: `bug-NNN-*.md` b
 | | [fleet-recovery](fleet-recovery.md) | Machine losses on 200 workers, and where their CPU time went |
 | | [cold-path](cold-path.md) | Timers, handshakes and class loading in a recovery |
 | | [throughput](throughput.md) | Throughput and freshness of the data plane |
+| | [cost-per-scan](cost-per-scan.md) | The CPU time of a scan in 0.3.0: batching, Avro, allocation, and what remains |
 | | [dense-with-backups](dense-with-backups.md) | The CPU time, memory and query latency of large workers, and 0.2.0 against c92d8e4 |
 | | [attempt-preview](attempt-preview.md) | Preparing a recovery on a suspicion, and queries that wait for it |
 | | [restart](restart.md) | Restarts and fallbacks: waiting for workers, and reads from the store |
