@@ -55,8 +55,8 @@ Larger batches are the only large gain at the steady rate, and they cost freshne
 With 8 ms the keyed tasks used 766-798 ms/s instead of 877-973, and the exchange 304-329 instead of 369-406. The small cluster had shown only 7% for the tasks, because its busy cores batched records anyway.
 A `shuffle.message-budget` of 125 now gives the 8 ms. It slows the links too; that combination was not timed.
 
-With both larger batches, six losses of a machine in a small cluster served again after 0.48-0.72 s, against 0.49-0.81 s with the defaults. One of the former counts as a recovery of 4.5 s, because 37 queries were slow 4 s later.
-The generator fell behind in both of their runs, so these show only that no large delay arises. At 20,000 scans/s for each partition, their median freshness was 77 ms, against 41 ms in the first run with the defaults.
+With both larger batches, six losses of a machine in a small cluster served again after 0.48-0.72 s, against 0.49-0.81 s with the defaults. Each variant had one recovery of 4.5-4.8 s by the benchmark's definition, from slow queries after that time.
+The generator fell behind in three of the four runs, so these show only that no large delay arises. At 20,000 scans/s for each partition, the median freshness was 77 and 78 ms, against 41 and 67 ms with the defaults.
 
 Next: align the fetch, the link and the tasks in rounds, as the [gateway exchange](exchange-rounds.md) does. Today their three waits add up.
 
