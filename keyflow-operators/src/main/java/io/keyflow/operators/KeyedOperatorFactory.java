@@ -1,6 +1,5 @@
 package io.keyflow.operators;
 
-import io.keyflow.api.evolution.StageMigration;
 import io.keyflow.api.evolution.StageSchema;
 import io.keyflow.api.graph.StageNode;
 import io.keyflow.operators.call.CallGuard;
@@ -10,7 +9,6 @@ import io.keyflow.state.CopyLoader;
 import io.keyflow.state.DetachedKeyGroup;
 import io.keyflow.state.store.KeyedStore;
 import io.keyflow.state.store.StoreFactory;
-import java.util.function.IntFunction;
 
 /** Creates one worker's operators and detached key groups for one stage. Thread-safe. */
 public final class KeyedOperatorFactory<O> {
@@ -115,21 +113,7 @@ public final class KeyedOperatorFactory<O> {
     return stores.createCopyLoader();
   }
 
-  /**
-   * Returns a thread-safe replacement for {@link #createDetachedKeyGroup} for blocks that were
-   * written with {@code storedSchema}. The next snapshot of a converted key group is
-   * self-contained, so a checkpoint never mixes two schemas.
-   *
-   * @throws io.keyflow.api.evolution.IncompatibleSchemaException if the state cannot be converted
-   */
-  public IntFunction<DetachedKeyGroup> planRestore(StageSchema storedSchema) {
-    if (!schema.states().equals(StageSchema.of(stage).states())) {
-      return this::createDetachedKeyGroup;
-    }
-    StageMigration migration = StageMigration.plan(storedSchema, schema);
-    if (migration.isIdentity()) {
-      return this::createDetachedKeyGroup;
-    }
-    return stores.planMigration(StateLayouts.createLayout(storedSchema, null), migration);
+  public StageSchema getSchema() {
+    return schema;
   }
 }

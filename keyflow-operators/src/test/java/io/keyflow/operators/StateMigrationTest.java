@@ -4,6 +4,9 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.keyflow.api.codec.Codecs;
+import io.keyflow.api.evolution.JobComparison;
+import io.keyflow.api.evolution.JobSchema;
+import io.keyflow.api.evolution.Removals;
 import io.keyflow.api.evolution.StageSchema;
 import io.keyflow.api.function.KeyedFunction;
 import io.keyflow.api.state.ListStateDescriptor;
@@ -13,7 +16,9 @@ import io.keyflow.api.state.ValueStateDescriptor;
 import io.keyflow.api.time.TimeDomain;
 import io.keyflow.state.DetachedKeyGroup;
 import java.util.ArrayList;
+import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 
 class StateMigrationTest {
@@ -24,7 +29,7 @@ class StateMigrationTest {
   private record Extended(Optional<Long> added, long removed, String name) {}
 
   @Test
-  void restoresAChainIntoReorderedStatesWithChangedFieldsAndExportsIt() {
+  void exportsTheBlocksOfAnEarlierJobInThePresentTypes() {
     assertRestoredChain(After.class, "");
     assertRestoredChain(Extended.class, "\"removed\":1,");
   }
@@ -56,19 +61,23 @@ class StateMigrationTest {
         var after =
             new TestOperator(
                 (_, _) -> {}, stage -> stage.withState(newStates).withView("value", newValue))) {
-      DetachedKeyGroup migrated = after.factory.planRestore(StageSchema.of(before.stage)).apply(0);
+      StageSchema schema =
+          JobComparison.compare(
+                  new JobSchema(List.of(StageSchema.of(before.stage))),
+                  new JobSchema(List.of(StageSchema.of(after.stage))),
+                  Removals.NONE,
+                  Set.of())
+              .requireSchema()
+              .stages()
+              .getFirst();
+      var exporter = new StateExporter(schema, 5);
+      DetachedKeyGroup migrated = exporter.createDetachedKeyGroup(0);
       before.sendEvents("key", 10, "a", "b");
       before.copyCheckpoint(1, migrated);
       before.sendEvents("key", 20, "c");
       before.copyCheckpoint(2, migrated);
-      after.operator.rollBack(2);
-      after.operator.adoptKeyGroup(migrated);
-
-      // The next block must be self-contained, although no event has changed the key group.
-      var exporter = new StateExporter(StageSchema.of(after.stage), 5);
-      try (DetachedKeyGroup exported = exporter.createDetachedKeyGroup(0)) {
-        after.copyCheckpoint(3, exported);
-        exporter.exportKeyGroup(exported, line -> lines.add(new String(line, UTF_8)));
+      try (migrated) {
+        exporter.exportKeyGroup(migrated, line -> lines.add(new String(line, UTF_8)));
       }
     }
 
@@ -76,8 +85,8 @@ class StateMigrationTest {
         .containsExactlyInAnyOrder(
             """
         {"stage":"stage","key":"key","version":3,"updated_at":20,"states":{\
-        "map":[{"key":9,"value":{"name":"c"}}],"list":[{"name":"b"},{"name":"c"}],\
-        "value":{"name":"c"}}}\
+        "value":{"name":"c"},"list":[{"name":"b"},{"name":"c"}],\
+        "map":[{"key":9,"value":{"name":"c"}}]}}\
         """
                 .replace("{\"name", "{" + expectedFieldPrefix + "\"name"),
             """

@@ -49,7 +49,8 @@ public record JobComparison(JobSchema schema, List<Change> changes) {
   /**
    * Compares the schema of the stored state with a job's.
    *
-   * @param declared the result of {@link JobSchema#of} for the new job
+   * @param declared the result of {@link JobSchema#of} for the new job. It may instead have the
+   *     history of later jobs than the stored one, whose steps then permit further changes
    * @param stagesWithHeldEvents the names of the stored stages that have held keys
    */
   public static JobComparison compare(
@@ -64,7 +65,11 @@ public record JobComparison(JobSchema schema, List<Change> changes) {
               .map(Change::path)
               .collect(toSet());
       var backward = new SchemaEvolution(new Removals(addedPaths, addedPaths), Set.of());
-      var _ = backward.evolveJob(schema, stored);
+      var _ =
+          backward.evolveJob(
+              schema,
+              new JobSchema(
+                  stored.stages().stream().map(stage -> stage.withoutHistory(0)).toList()));
       backward.getChanges().stream()
           .filter(change -> change.kind() == Kind.REFUSED)
           .map(JobComparison::toIrreversible)

@@ -30,7 +30,6 @@ final class SchemaEvolution {
     return changes;
   }
 
-  /** Only the present form of the states of {@code declared} counts, and not their history. */
   JobSchema evolveJob(JobSchema stored, JobSchema declared) {
     int generation = stored.generation();
     List<StageSchema> stages = new ArrayList<>();
@@ -40,7 +39,7 @@ final class SchemaEvolution {
         stages.add(evolveStage(storedStage.get(), stage));
       } else {
         generation = stored.generation() + 1;
-        stages.add(new StageSchema(stage.name(), stage.states(), generation));
+        stages.add(stage.withoutHistory(generation));
         changes.add(new Change(Kind.ADDED, stage.name(), "the stage starts empty."));
       }
     }
@@ -86,7 +85,7 @@ final class SchemaEvolution {
     }
     for (StateSchema state : declared.states()) {
       if (!state.isDropped() && stored.findSlot(state.name()) < 0) {
-        states.add(state);
+        states.add(state.withoutHistory());
         changes.add(
             new Change(Kind.ADDED, stored.name() + "/" + state.name(), "the state starts empty."));
       }
@@ -141,13 +140,38 @@ final class SchemaEvolution {
           declared.valueSchema(),
           declared.maxLength(),
           keyConversions,
-          appendConversion(
-              path, stored.valueConversions(), stored.valueSchema(), declared.valueSchema()),
+          convertValues(path, stored, declared),
           false);
     } catch (IncompatibleSchemaException e) {
       changes.add(e.toChange());
       return stored;
     }
+  }
+
+  /** A change that is refused as a whole can be possible in the steps that jobs have taken. */
+  private List<Conversion> convertValues(String path, StateSchema stored, StateSchema declared) {
+    List<Schema> steps = new ArrayList<>();
+    declared.valueConversions().forEach(step -> steps.addAll(List.of(step.from(), step.to())));
+    steps.add(declared.valueSchema());
+    Schema schema = stored.valueSchema();
+    List<Conversion> conversions = stored.valueConversions();
+    for (Schema step : steps.subList(findFirstStep(schema, steps), steps.size())) {
+      conversions = appendConversion(path, conversions, schema, step);
+      schema = step;
+    }
+    return conversions;
+  }
+
+  private static int findFirstStep(Schema stored, List<Schema> steps) {
+    int lastIndex = steps.size() - 1;
+    if (!ConverterCompiler.isConvertible(stored, steps.getLast())) {
+      for (int index = lastIndex; index >= 0; index--) {
+        if (BinaryForms.keepsBytes(stored, steps.get(index))) {
+          return index;
+        }
+      }
+    }
+    return lastIndex;
   }
 
   private List<Conversion> appendConversion(

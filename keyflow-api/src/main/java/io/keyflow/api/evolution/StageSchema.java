@@ -36,6 +36,16 @@ public record StageSchema(String name, List<StateSchema> states, int generation)
         .orElse(-1);
   }
 
+  StageSchema withoutHistory(int newGeneration) {
+    return new StageSchema(
+        name,
+        states.stream()
+            .filter(state -> !state.isDropped())
+            .map(StateSchema::withoutHistory)
+            .toList(),
+        newGeneration);
+  }
+
   /** Returns whether this is the stage of {@code other}, in the same job or another. */
   public boolean isSameStage(StageSchema other) {
     return name.equals(other.name) && generation == other.generation;

@@ -77,6 +77,10 @@ public record StateSchema(
         && maxLength == other.maxLength;
   }
 
+  StateSchema withoutHistory() {
+    return new StateSchema(name, kind, keySchema, valueSchema, maxLength);
+  }
+
   /** Returns what remains of a dropped state: only what its records in blocks depend on. */
   StateSchema toDropped() {
     Schema bytes = Schema.of(Schema.Kind.BYTES);
@@ -105,10 +109,14 @@ public record StateSchema(
       Schema earlierSchema,
       List<Conversion> earlierConversions) {
     int version = earlierConversions.size();
-    return conversions.size() >= version
-        && conversions.subList(0, version).equals(earlierConversions)
-        && BinaryForms.hasSameStructure(
-            earlierSchema,
-            conversions.size() == version ? schema : conversions.get(version).from());
+    if (conversions.size() < version
+        || !conversions.subList(0, version).equals(earlierConversions)) {
+      return false;
+    }
+    // Renames that later jobs no longer declare can hide that both have the same bytes.
+    Schema later = conversions.size() == version ? schema : conversions.get(version).from();
+    return BinaryForms.keepsBytes(earlierSchema, later)
+        || (BinaryForms.hasSameStructure(earlierSchema, later)
+            && !ConverterCompiler.isConvertible(earlierSchema, later));
   }
 }

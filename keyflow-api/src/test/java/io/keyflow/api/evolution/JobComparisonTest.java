@@ -77,6 +77,33 @@ class JobComparisonTest {
   }
 
   @Test
+  void olderCheckpointFollowsTheStepsOfTheLaterJobs() {
+    record Reduced(int count, OldStatus status) {}
+    record Replaced(int count, OldStatus status, String dock) {}
+    JobSchema first = createJob(BEFORE);
+    JobSchema third = createJob(declareValue("s", Replaced.class));
+    JobSchema history =
+        compare(compare(first, createJob(declareValue("s", Reduced.class))).schema(), third)
+            .schema();
+
+    assertThat(compare(first, third).describeRefusal()).contains("suggests a rename");
+    assertThat(compare(first, history).requireSchema()).isEqualTo(history);
+  }
+
+  @Test
+  void schemaWithoutTheConversionOfReorderedConstantsDoesNotContinue() {
+    enum Reordered {
+      LOST,
+      ARRIVED
+    }
+
+    assertThat(
+            getStage(createJob(declareValue("s", Reordered.class)))
+                .continues(getStage(createJob(declareValue("s", NewStatus.class)))))
+        .isFalse();
+  }
+
+  @Test
   void statesKeepTheirSlotsAndAReusedNameGetsANewOne() {
     StateDescriptor other = declareValue("other", Long.class);
     JobSchema first = createJob(BEFORE, other);

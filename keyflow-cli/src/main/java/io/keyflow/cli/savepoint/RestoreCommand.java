@@ -76,6 +76,18 @@ public final class RestoreCommand implements Runnable {
   private boolean discardUnpublishedOutput;
 
   @Option(
+      names = "--drop-stage",
+      paramLabel = "NAME",
+      description = "Discards this stored stage, which the job lacks. Can be repeated.")
+  private @Nullable List<String> droppedStages;
+
+  @Option(
+      names = "--drop-state",
+      paramLabel = "STAGE/STATE",
+      description = "Discards this stored state, which the job lacks. Can be repeated.")
+  private @Nullable List<String> droppedStates;
+
+  @Option(
       names = "--take-over",
       paramLabel = "CLUSTER_ID",
       description =
@@ -89,6 +101,9 @@ public final class RestoreCommand implements Runnable {
       confirmDiscard();
     }
     JsonNode result = RemoteOperation.runOperation(clusterOptions, "/v1/restore", request);
+    for (JsonNode change : result.path("state_changes")) {
+      System.out.println("State: " + SafeText.escapeLine(change.asString()));
+    }
     for (JsonNode range : result.path("skipped_input")) {
       System.out.println("Skipped input of " + SafeText.escapeLine(range.asString()));
     }
@@ -132,7 +147,9 @@ public final class RestoreCommand implements Runnable {
           takeOver.orElse(null),
           positionsFile.map(PositionsFile::readPositions).orElse(null),
           positionsAt.orElse(null),
-          sourceNames);
+          sourceNames,
+          droppedStages,
+          droppedStates);
     } catch (IllegalArgumentException e) {
       throw new ConfigException(String.valueOf(e.getMessage()), e);
     }

@@ -55,17 +55,17 @@ final class JobStarter {
     }
     JobDescriptor job = context.getMetadata().getJob();
     if (!job.hasCode()
-        && !leaderJob.getFingerprint().equals(job.getFingerprint())
-        && !membership.getAvailableStandbys(leaderJob).isEmpty()) {
+        && !membership.getAvailableStandbys(leaderJob).isEmpty()
+        && upgradeCheck.isUpgrade(job)) {
       switch (upgradeCheck.checkUpgrade(job)) {
         case UpgradeCheck.Pending(Optional<WaitReason> reason) -> {
           return reason.map(Decision::waitFor).orElse(Decision.NONE);
         }
-        case UpgradeCheck.Accepted(SplitChanges changes) -> {
+        case UpgradeCheck.Accepted(JobDescriptor nextJob, SplitChanges changes) -> {
           if (!changes.equals(SplitChanges.getDefaultInstance())) {
-            return new Decision.ChangeSplits(leaderJob, changes);
+            return new Decision.ChangeSplits(nextJob, changes);
           }
-          job = leaderJob;
+          job = nextJob;
         }
         case UpgradeCheck.Refused(String refusal) -> {
           if (membership.getAvailableStandbys(job).isEmpty()) {

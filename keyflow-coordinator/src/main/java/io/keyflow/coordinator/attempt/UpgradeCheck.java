@@ -1,6 +1,8 @@
 package io.keyflow.coordinator.attempt;
 
+import io.keyflow.api.evolution.Removals;
 import io.keyflow.coordinator.config.JobDeployment;
+import io.keyflow.coordinator.config.StateContinuation;
 import io.keyflow.coordinator.leader.BlockingCaller;
 import io.keyflow.coordinator.leader.LeaderContext;
 import io.keyflow.coordinator.metadata.MetadataQueries;
@@ -13,6 +15,7 @@ import io.keyflow.protocol.metadata.CompletedCheckpoint;
 import io.keyflow.protocol.metadata.SplitChanges;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 
 /**
  * Checks that the leader's job can continue the state, the input positions and the unpublished
@@ -23,7 +26,7 @@ final class UpgradeCheck {
   sealed interface Result {}
 
   /** The upgrade may start, in an attempt that also commits {@code changes}. */
-  record Accepted(SplitChanges changes) implements Result {}
+  record Accepted(JobDescriptor job, SplitChanges changes) implements Result {}
 
   record Refused(String cause) implements Result {}
 
@@ -44,13 +47,29 @@ final class UpgradeCheck {
     this.caller = new BlockingCaller(context);
   }
 
+  /** Another release can derive another schema from the same jar. */
+  boolean isUpgrade(JobDescriptor previousJob) {
+    return !deployment.fingerprint().equals(previousJob.getFingerprint())
+        || !(continueState(previousJob) instanceof StateContinuation.Accepted accepted)
+        || !accepted.changes().isEmpty();
+  }
+
   Result checkUpgrade(JobDescriptor previousJob) {
-    Optional<String> incompatibility = deployment.findIncompatibility(previousJob);
-    if (incompatibility.isPresent()) {
-      return new Refused(incompatibility.get());
-    }
-    Optional<Result> outputResult = checkOutput();
-    return outputResult.isPresent() ? outputResult.get() : checkInput();
+    return switch (continueState(previousJob)) {
+      case StateContinuation.Refused(String cause) ->
+          new Refused(
+              cause.contains("--drop-") ? cause + " `keyflow restore` takes that option." : cause);
+      case StateContinuation.Accepted accepted -> {
+        Optional<Result> outputResult = checkOutput();
+        yield outputResult.isPresent() ? outputResult.get() : checkInput(accepted.job());
+      }
+    };
+  }
+
+  /** A start confirms no removal, so held events make no difference. */
+  private StateContinuation continueState(JobDescriptor previousJob) {
+    return deployment.continueState(
+        previousJob, JobDescriptor.getDefaultInstance(), Removals.NONE, Set.of());
   }
 
   private Optional<Result> checkOutput() {
@@ -86,7 +105,7 @@ final class UpgradeCheck {
                     .formatted(sink.name(), sink.checkpoint().getCheckpointId())));
   }
 
-  private Result checkInput() {
+  private Result checkInput(JobDescriptor job) {
     Optional<SourceSurvey> survey = SourceSurvey.combineResults(discoveries);
     if (survey.isEmpty()) {
       return new Pending(Optional.empty());
@@ -95,6 +114,6 @@ final class UpgradeCheck {
         survey.get().continuePositions(context.getMetadata().getInput(), deployment.sources());
     return continuation.refusal().isPresent()
         ? new Refused(continuation.refusal().get())
-        : new Accepted(continuation.changes());
+        : new Accepted(job, continuation.changes());
   }
 }

@@ -2,6 +2,7 @@ package io.keyflow.coordinator.checkpoint;
 
 import io.keyflow.checkpoint.ManifestStore;
 import io.keyflow.coordinator.config.JobDeployment;
+import io.keyflow.coordinator.config.StateContinuation;
 import io.keyflow.coordinator.leader.CommandWriter;
 import io.keyflow.coordinator.leader.LeaderContext;
 import io.keyflow.coordinator.metadata.MetadataQueries;
@@ -10,6 +11,7 @@ import io.keyflow.coordinator.operation.CheckpointImporter;
 import io.keyflow.coordinator.operation.OperationException;
 import io.keyflow.coordinator.store.OwnerCheck;
 import io.keyflow.coordinator.store.StoredCheckpoints;
+import io.keyflow.protocol.manifest.JobDescriptor;
 import io.keyflow.protocol.manifest.Manifest;
 import io.keyflow.protocol.metadata.AllocateCheckpoint;
 import io.keyflow.protocol.metadata.ClusterMetadata;
@@ -18,7 +20,7 @@ import io.keyflow.protocol.metadata.CompletedCheckpoint;
 import io.keyflow.protocol.metadata.MetadataCommand;
 import io.keyflow.runtime.Failures;
 import java.io.IOException;
-import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -120,10 +122,12 @@ public final class CheckpointImport {
         importer.importObjects(
             header.getClusterId(), header.getAttempt(), header.getCheckpointId());
     JobDeployment deployment = context.getJobs().loadJob(metadata.getJob());
-    Optional<String> incompatibility = deployment.findIncompatibility(imported.getJob());
-    if (incompatibility.isPresent()) {
-      throw new IOException(incompatibility.get());
-    }
+    JobDescriptor job =
+        switch (deployment.continueState(
+            imported.getJob(), metadata.getJob(), importer.getRemovals(), Set.of())) {
+          case StateContinuation.Accepted accepted -> accepted.job();
+          case StateContinuation.Refused(String cause) -> throw new IOException(cause);
+        };
     boolean isForeign =
         !imported.getClusterId().isEmpty()
             && !imported.getClusterId().equals(header.getClusterId());
@@ -166,7 +170,7 @@ public final class CheckpointImport {
         .setAttempt(header.getAttempt())
         .setSourceCheckpointId(imported.getCheckpointId());
     importer.amendCompletion(completion);
-    return completion.setImportedJob(deployment.describeJob()).setMinAttempt(minAttempt).build();
+    return completion.setImportedJob(job).setMinAttempt(minAttempt).build();
   }
 
   private void failAsSuperseded() {

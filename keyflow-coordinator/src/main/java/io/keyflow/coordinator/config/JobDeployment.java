@@ -4,16 +4,16 @@ import com.google.protobuf.ByteString;
 import io.keyflow.api.codec.DecodeException;
 import io.keyflow.api.connector.CheckpointStore;
 import io.keyflow.api.connector.Source;
-import io.keyflow.api.evolution.IncompatibleSchemaException;
-import io.keyflow.api.evolution.JobMigration;
+import io.keyflow.api.evolution.JobComparison;
 import io.keyflow.api.evolution.JobSchema;
+import io.keyflow.api.evolution.Removals;
 import io.keyflow.api.graph.JobGraph;
 import io.keyflow.api.graph.StageNode;
 import io.keyflow.protocol.manifest.JobCode;
 import io.keyflow.protocol.manifest.JobDescriptor;
 import io.keyflow.protocol.ownership.ClusterLocation;
 import java.util.Map;
-import java.util.Optional;
+import java.util.Set;
 import java.util.TreeSet;
 import java.util.stream.Collectors;
 
@@ -46,7 +46,7 @@ public record JobDeployment(
     return !code.getJarName().isEmpty();
   }
 
-  /** Returns the job's durable description. A job is named after its stages. */
+  /** Returns the job's durable description for an empty state. It is named after its stages. */
   public JobDescriptor describeJob() {
     return (isDeployed() ? JobDescriptor.newBuilder().setCode(code) : JobDescriptor.newBuilder())
         .setName(graph.stages().stream().map(StageNode::name).collect(Collectors.joining(", ")))
@@ -57,18 +57,49 @@ public record JobDeployment(
   }
 
   /**
-   * Returns why this job cannot read the checkpoint that {@code previousJob} wrote, if it cannot.
+   * Compares this job with the state that {@code storedJob} has written.
+   *
+   * @param latestJob the cluster's job. It differs from {@code storedJob} in a restore
+   * @param heldStages the names of the stored stages that have held events
    */
-  public Optional<String> findIncompatibility(JobDescriptor previousJob) {
+  public StateContinuation continueState(
+      JobDescriptor storedJob, JobDescriptor latestJob, Removals removals, Set<String> heldStages) {
+    String refusal;
     try {
-      var _ =
-          JobMigration.plan(
-              JobSchema.fromBytes(previousJob.getSchema().toByteArray()), JobSchema.of(graph));
-      return Optional.empty();
-    } catch (IncompatibleSchemaException | DecodeException e) {
-      return Optional.of(
-          "Job %s cannot read the state of job %s: %s"
-              .formatted(fingerprint, previousJob.getFingerprint(), e.getMessage()));
+      JobComparison comparison =
+          JobComparison.compare(
+              parseSchema(storedJob), addHistory(latestJob), removals, heldStages);
+      if (!comparison.isRefused()) {
+        return new StateContinuation.Accepted(
+            describeJob().toBuilder()
+                .setSchema(ByteString.copyFrom(comparison.schema().toBytes()))
+                .build(),
+            comparison.changes().stream()
+                .filter(change -> change.kind() != JobComparison.Kind.IRREVERSIBLE)
+                .map(JobComparison.Change::toString)
+                .toList());
+      }
+      refusal = comparison.describeRefusal();
+    } catch (DecodeException e) {
+      refusal = e.getMessage();
     }
+    return new StateContinuation.Refused(
+        "Job %s cannot read the state of job %s: %s"
+            .formatted(fingerprint, storedJob.getFingerprint(), refusal));
+  }
+
+  /** With the steps of earlier deployments, every checkpoint of the cluster stays restorable. */
+  private JobSchema addHistory(JobDescriptor latestJob) {
+    JobSchema declared = JobSchema.of(graph);
+    if (latestJob.getSchema().isEmpty()) {
+      return declared;
+    }
+    JobComparison comparison =
+        JobComparison.compare(parseSchema(latestJob), declared, Removals.NONE, Set.of());
+    return comparison.isRefused() ? declared : comparison.schema();
+  }
+
+  private static JobSchema parseSchema(JobDescriptor job) {
+    return JobSchema.fromBytes(job.getSchema().toByteArray());
   }
 }

@@ -1,5 +1,6 @@
 package io.keyflow.coordinator.operation;
 
+import io.keyflow.api.evolution.Removals;
 import io.keyflow.protocol.manifest.Manifest;
 import io.keyflow.protocol.metadata.ClusterMetadata;
 import io.keyflow.protocol.metadata.CompleteCheckpoint;
@@ -31,6 +32,11 @@ public interface CheckpointImporter {
    */
   default ResubmissionPosition amendResubmissionPosition(ResubmissionPosition position) {
     return position;
+  }
+
+  /** Returns the stages and states of the imported checkpoint that the job may lack. */
+  default Removals getRemovals() {
+    return Removals.NONE;
   }
 
   /** Adds the effects of {@link #importObjects} on the log, which commit with the checkpoint. */

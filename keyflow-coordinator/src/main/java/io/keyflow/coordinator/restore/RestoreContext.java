@@ -1,5 +1,9 @@
 package io.keyflow.coordinator.restore;
 
+import com.google.protobuf.ByteString;
+import io.keyflow.api.connector.CheckpointStore;
+import io.keyflow.api.evolution.JobSchema;
+import io.keyflow.api.evolution.StageSchema;
 import io.keyflow.checkpoint.CheckpointReader;
 import io.keyflow.checkpoint.HeldEventReader;
 import io.keyflow.checkpoint.ManifestStore;
@@ -7,11 +11,15 @@ import io.keyflow.checkpoint.ObjectNames;
 import io.keyflow.coordinator.config.JobDeployment;
 import io.keyflow.coordinator.metadata.MetadataQueries;
 import io.keyflow.coordinator.operation.CoordinatorOperations;
+import io.keyflow.protocol.manifest.Manifest;
 import io.keyflow.protocol.metadata.ClusterMetadata;
 import io.keyflow.protocol.metadata.CompletedCheckpoint;
 import io.keyflow.runtime.NodeEnvironment;
 import java.io.IOException;
+import java.util.List;
 import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.function.Function;
 import java.util.random.RandomGenerator;
 
@@ -49,6 +57,23 @@ record RestoreContext(
   ReplacedCheckpoint openLastCheckpoint(Optional<String> clusterId) throws IOException {
     return ReplacedCheckpoint.openCheckpoint(
         deployment.store(), findLastManifestName(clusterId), heldEventReaderFactory);
+  }
+
+  /** Reads the blocks of {@code stageNames}, because older manifests do not record held events. */
+  Set<String> findStagesWithHeldEvents(
+      CheckpointStore source, Manifest manifest, Set<String> stageNames) throws IOException {
+    Set<String> heldStages = new TreeSet<>();
+    for (String name : stageNames) {
+      List<StageSchema> stages =
+          JobSchema.fromBytes(manifest.getJob().getSchema().toByteArray()).findStage(name).stream()
+              .toList();
+      Manifest.Builder oneStage = manifest.toBuilder();
+      oneStage.getJobBuilder().setSchema(ByteString.copyFrom(new JobSchema(stages).toBytes()));
+      heldEventReaderFactory
+          .apply(new CheckpointReader(source, oneStage.build()))
+          .visitEvents(_ -> heldStages.add(name));
+    }
+    return heldStages;
   }
 
   ReplacedCheckpoint openCheckpoint(CompletedCheckpoint checkpoint) throws IOException {

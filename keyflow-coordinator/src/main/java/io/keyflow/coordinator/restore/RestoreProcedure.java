@@ -3,6 +3,7 @@ package io.keyflow.coordinator.restore;
 import static java.util.Objects.requireNonNull;
 
 import io.keyflow.api.connector.CheckpointStore;
+import io.keyflow.api.evolution.Removals;
 import io.keyflow.checkpoint.CheckpointCopier;
 import io.keyflow.checkpoint.CheckpointReader;
 import io.keyflow.checkpoint.CorruptCheckpointException;
@@ -13,6 +14,7 @@ import io.keyflow.checkpoint.OutputRecords;
 import io.keyflow.checkpoint.Savepoints;
 import io.keyflow.coordinator.attempt.MissingSink;
 import io.keyflow.coordinator.config.JobDeployment;
+import io.keyflow.coordinator.config.StateContinuation;
 import io.keyflow.coordinator.metadata.InputPositions;
 import io.keyflow.coordinator.metadata.MetadataQueries;
 import io.keyflow.coordinator.metadata.OutputQueries;
@@ -238,14 +240,23 @@ public final class RestoreProcedure {
     private RestoreResult restoreManifest(CheckpointStore source, String manifestName)
         throws IOException {
       Manifest manifest = new ManifestStore(source).readManifest(manifestName);
-      Optional<String> incompatibility = deployment.findIncompatibility(manifest.getJob());
-      if (incompatibility.isPresent()) {
-        throw new RestoreException(WaitReason.Code.JOB_INCOMPATIBLE, incompatibility.get());
-      }
+      List<String> changes = checkState(source, manifest);
       InputPlan input = checkInput(isLatestCheckpoint() ? readLatestManifest() : manifest);
       progress.startPhase("verifying state");
       new CheckpointCopier(source, manifest, progress::addBytes).verifyObjects();
-      return importState(source, input);
+      return importState(source, input).withStateChanges(changes);
+    }
+
+    private List<String> checkState(CheckpointStore source, Manifest manifest) throws IOException {
+      Removals removals = request.getRemovals();
+      Set<String> heldStages =
+          context.findStagesWithHeldEvents(source, manifest, removals.stageNames());
+      return switch (deployment.continueState(
+          manifest.getJob(), plan.metadata().getJob(), removals, heldStages)) {
+        case StateContinuation.Accepted accepted -> accepted.changes();
+        case StateContinuation.Refused(String cause) ->
+            throw new RestoreException(WaitReason.Code.JOB_INCOMPATIBLE, cause);
+      };
     }
 
     private InputPlan checkInput(Manifest manifest) throws IOException {

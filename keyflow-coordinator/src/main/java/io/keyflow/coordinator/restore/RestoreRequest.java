@@ -1,5 +1,8 @@
 package io.keyflow.coordinator.restore;
 
+import static java.util.Objects.requireNonNullElse;
+
+import io.keyflow.api.evolution.Removals;
 import java.time.Instant;
 import java.time.OffsetDateTime;
 import java.time.format.DateTimeParseException;
@@ -7,6 +10,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,6 +26,8 @@ import org.jspecify.annotations.Nullable;
  * @param positions they replace the state's own
  * @param positionsAt an ISO 8601 time whose positions replace the state's own, or {@link #EARLIEST}
  * @param sources those to which {@code positionsAt} applies. By default, all that support it
+ * @param dropStages the stored stages that the job lacks
+ * @param dropStates the stored states that the job lacks, each as {@code stage/state}
  */
 public record RestoreRequest(
     @Nullable String uri,
@@ -32,7 +38,9 @@ public record RestoreRequest(
     @Nullable String takeOver,
     @Nullable List<SplitOffset> positions,
     @Nullable String positionsAt,
-    @Nullable List<String> sources) {
+    @Nullable List<String> sources,
+    @Nullable List<String> dropStages,
+    @Nullable List<String> dropStates) {
   /** Declares that the state reflects none of the records that the sources have now. */
   public static final String EARLIEST = "earliest";
 
@@ -52,7 +60,35 @@ public record RestoreRequest(
     if (sources != null && (positionsAt == null || !hasValues(sources))) {
       throw new IllegalArgumentException("--source needs --positions-at and a source name");
     }
+    if (containsNull(dropStages) || containsNull(dropStates)) {
+      throw new IllegalArgumentException("drop_stages or drop_states contains null");
+    }
     var _ = parseTime(positionsAt);
+  }
+
+  /** Creates a request that drops no stage or state. */
+  public RestoreRequest(
+      @Nullable String uri,
+      @Nullable Long checkpointId,
+      boolean empty,
+      boolean skipMissingInput,
+      boolean discardUnpublishedOutput,
+      @Nullable String takeOver,
+      @Nullable List<SplitOffset> positions,
+      @Nullable String positionsAt,
+      @Nullable List<String> sources) {
+    this(
+        uri,
+        checkpointId,
+        empty,
+        skipMissingInput,
+        discardUnpublishedOutput,
+        takeOver,
+        positions,
+        positionsAt,
+        sources,
+        null,
+        null);
   }
 
   /** Creates a request that keeps the state's own positions. */
@@ -73,6 +109,12 @@ public record RestoreRequest(
         null,
         null,
         null);
+  }
+
+  Removals getRemovals() {
+    return new Removals(
+        Set.copyOf(requireNonNullElse(dropStages, List.of())),
+        Set.copyOf(requireNonNullElse(dropStates, List.of())));
   }
 
   /** Returns whether the state can precede the one that it replaces. */
@@ -97,6 +139,10 @@ public record RestoreRequest(
             checkpointId == null ? "" : "--checkpoint " + checkpointId + " ",
             takeOver == null ? "" : "--take-over " + takeOver + " ",
             option);
+  }
+
+  private static boolean containsNull(@Nullable List<?> values) {
+    return values != null && values.stream().anyMatch(Objects::isNull);
   }
 
   private static boolean hasValues(List<?> values) {

@@ -11,6 +11,7 @@ import java.util.List;
  * @param keptRecordCount what was held of dropped splits and skipped input, and the rejected
  *     records of a savepoint, of skipped input and of a cluster whose log is lost, that the restore
  *     has stored
+ * @param stateChanges what the job adds to, converts in and drops of the restored state
  */
 public record RestoreResult(
     long checkpointId,
@@ -18,9 +19,27 @@ public record RestoreResult(
     List<String> skippedInput,
     List<String> movedPositions,
     List<String> rereadInput,
-    long keptRecordCount) {
+    long keptRecordCount,
+    List<String> stateChanges) {
   RestoreResult withRereadInput(List<String> ranges) {
     return new RestoreResult(
-        checkpointId, sourceCheckpointId, skippedInput, movedPositions, ranges, keptRecordCount);
+        checkpointId,
+        sourceCheckpointId,
+        skippedInput,
+        movedPositions,
+        ranges,
+        keptRecordCount,
+        stateChanges);
+  }
+
+  RestoreResult withStateChanges(List<String> changes) {
+    return new RestoreResult(
+        checkpointId,
+        sourceCheckpointId,
+        skippedInput,
+        movedPositions,
+        rereadInput,
+        keptRecordCount,
+        changes);
   }
 }

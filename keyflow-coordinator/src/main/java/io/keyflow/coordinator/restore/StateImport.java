@@ -2,6 +2,7 @@ package io.keyflow.coordinator.restore;
 
 import io.keyflow.api.connector.CheckpointStore;
 import io.keyflow.api.connector.Source;
+import io.keyflow.api.evolution.Removals;
 import io.keyflow.checkpoint.CheckpointReader;
 import io.keyflow.checkpoint.ObjectNames;
 import io.keyflow.checkpoint.OutputRecords;
@@ -78,6 +79,11 @@ final class StateImport implements CheckpointImporter {
     return result.join();
   }
 
+  @Override
+  public Removals getRemovals() {
+    return restore.request().getRemovals();
+  }
+
   /** A pin ends with its term, and a first restore must not replace a running job. */
   @Override
   public boolean isStillValid(long term, ClusterMetadata metadata) {
@@ -146,7 +152,8 @@ final class StateImport implements CheckpointImporter {
             describeSkippedInput(plan),
             input.movedPositions(),
             List.of(),
-            keptCount));
+            keptCount,
+            List.of()));
     return manifest.build();
   }
 

@@ -40,9 +40,6 @@ final class CheckpointChain {
   /** The latest barrier at which the store restored the key group, or logged all of it. */
   private long loggedCheckpointId = Long.MIN_VALUE;
 
-  /** The durable checkpoint from whose earlier layout the key group was converted. */
-  private long conversionCheckpointId = Long.MIN_VALUE;
-
   /** Deltas of a previous owner that no durable checkpoint has, oldest first (D2). */
   private final List<BlockRun> inheritedRuns = new ArrayList<>(0);
 
@@ -138,17 +135,13 @@ final class CheckpointChain {
 
   /** Returns whether an entry of the checkpoint log can be a delta on this durable checkpoint. */
   boolean canContinueLog(long durableCheckpointId) {
-    return !missesDeltaAfter(durableCheckpointId) && durableCheckpointId > conversionCheckpointId;
+    return !missesDeltaAfter(durableCheckpointId);
   }
 
   /** Records that the checkpoint store has the key group as of a barrier, but the history not. */
   void markStoredAt(long checkpointId) {
     markDeltaMissing(checkpointId);
     loggedCheckpointId = checkpointId;
-  }
-
-  void markConverted() {
-    conversionCheckpointId = adoptionCheckpointId;
   }
 
   /** Records that the entry of this barrier has a self-contained block. */

@@ -78,14 +78,9 @@ public final class Snapshotter {
    * Adds a key group as of {@code checkpointId}, whose blocks {@code summary} describes.
    *
    * @param deltas those that led to {@code checkpointId}, if the key group was a backup copy
-   * @param isConverted whether its stored blocks have another layout
    */
   public void addKeyGroup(
-      KeyGroup group,
-      ChainSummary summary,
-      CopyDeltas deltas,
-      boolean isConverted,
-      long checkpointId) {
+      KeyGroup group, ChainSummary summary, CopyDeltas deltas, long checkpointId) {
     if (group.getId() >= chainsByKeyGroup.length) {
       chainsByKeyGroup =
           Arrays.copyOf(chainsByKeyGroup, 2 * Integer.highestOneBit(group.getId() | 1));
@@ -103,9 +98,6 @@ public final class Snapshotter {
     } else {
       deltas.transferTo(chain);
       chain.releaseInheritedRunsUpTo(durableCheckpointId);
-    }
-    if (isConverted) {
-      chain.markConverted();
     }
   }
 

@@ -407,12 +407,7 @@ public final class KeyedStore implements AutoCloseable {
       // Those records would be applied to the new contents.
       undoLog.clear();
     }
-    snapshotter.addKeyGroup(
-        group,
-        restored.getChain(),
-        restored.getCopyDeltas(),
-        restored.isConverted(),
-        lastCheckpointId);
+    snapshotter.addKeyGroup(group, restored.getChain(), restored.getCopyDeltas(), lastCheckpointId);
     timerIndex.updateKeyGroup(group);
     rolledBackKeys.addKeyGroup(group.getId());
     directory.addGroup(group);

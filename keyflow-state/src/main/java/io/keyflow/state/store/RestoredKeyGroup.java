@@ -13,7 +13,6 @@ final class RestoredKeyGroup implements DetachedKeyGroup {
   private StoreFactory factory;
   private ChainSummary chain = ChainSummary.EMPTY;
   private CopyDeltas copyDeltas = new CopyDeltas();
-  private boolean isConverted;
   private boolean ownsGroup = true;
 
   RestoredKeyGroup(StoreFactory factory, int keyGroup) {
@@ -51,9 +50,7 @@ final class RestoredKeyGroup implements DetachedKeyGroup {
 
   /** Passes a key group of {@code factory}, or of one whose schema it extends, to that factory. */
   static RestoredKeyGroup resolveKeyGroup(DetachedKeyGroup detached, StoreFactory factory) {
-    DetachedKeyGroup loaded =
-        detached instanceof MigratingKeyGroup migrating ? migrating.finishMigration() : detached;
-    if (loaded instanceof RestoredKeyGroup restored
+    if (detached instanceof RestoredKeyGroup restored
         && factory.getSchema().extendsSchema(restored.group.getSchema())) {
       restored.factory = factory;
       restored.group.setSchema(factory.getSchema());
@@ -65,16 +62,6 @@ final class RestoredKeyGroup implements DetachedKeyGroup {
 
   void requireNewBase() {
     chain = ChainSummary.UNUSABLE;
-  }
-
-  /** Records that the stored blocks have another layout, so that no delta can follow them. */
-  void markConverted() {
-    requireNewBase();
-    isConverted = true;
-  }
-
-  boolean isConverted() {
-    return isConverted;
   }
 
   CopyDeltas getCopyDeltas() {

@@ -1,6 +1,5 @@
 package io.keyflow.state.store;
 
-import io.keyflow.api.evolution.StageMigration;
 import io.keyflow.state.CopyLoader;
 import io.keyflow.state.DetachedKeyGroup;
 import io.keyflow.state.StateLayout;
@@ -12,7 +11,6 @@ import java.util.Objects;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.Consumer;
-import java.util.function.IntFunction;
 
 /**
  * Creates the stores of one stage, and the detached key groups that they can adopt. Thread-safe.
@@ -63,15 +61,6 @@ public final class StoreFactory {
 
   public CopyLoader createCopyLoader() {
     return new LiveCopyLoader(this, new DeltaRecorder());
-  }
-
-  /** Returns a creator of detached key groups that take blocks of {@code storedLayout}. */
-  public IntFunction<DetachedKeyGroup> planMigration(
-      StateLayout storedLayout, StageMigration migration) {
-    var storedFactory = new StoreFactory(storedLayout, schema.getHashSeed());
-    return keyGroup ->
-        new MigratingKeyGroup(
-            storedFactory.createEmptyGroup(keyGroup), createEmptyGroup(keyGroup), migration);
   }
 
   /** Passes on a copy of each key, timer and held entry of a detached key group of this factory. */

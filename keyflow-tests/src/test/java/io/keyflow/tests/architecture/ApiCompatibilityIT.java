@@ -42,6 +42,10 @@ class ApiCompatibilityIT {
           "io\\.keyflow\\.api\\.connector\\.(Source\\.isBackupName|PositionVerifier"
               + "(\\$Match|\\.(matchSplit|mayBeCopy|mayBeEditedCopy|mayBeRotatedEdit)))\\b.*_REMOVED");
 
+  /** The engine's plans of an eager conversion, in every release. JobComparison replaces them. */
+  private static final Pattern ACCEPTED_MIGRATION_BREAKS =
+      Pattern.compile("io\\.keyflow\\.api\\.evolution\\.(Job|Stage)Migration\\b.*");
+
   @Test
   void publicModulesHaveOnlyTheAcceptedBreaks() throws IOException {
     List<JApiCmpArchive> jars = findPublicJars("api", "codec", "client", "routing", "testkit");
@@ -110,6 +114,7 @@ class ApiCompatibilityIT {
           .<JApiCompatibility>flatMap(List::stream)
           .forEach(element -> breaks.addAll(describeBreaks(type, element)));
     }
+    breaks.removeIf(ACCEPTED_MIGRATION_BREAKS.asMatchPredicate());
     return breaks;
   }
 

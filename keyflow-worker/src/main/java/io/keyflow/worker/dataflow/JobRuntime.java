@@ -22,7 +22,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
-import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -214,7 +213,7 @@ final class JobRuntime implements JobStages {
   }
 
   @Override
-  public IntFunction<DetachedKeyGroup> planRestore(int stageIndex, StageSchema storedSchema) {
-    return tasks.getOperatorFactory(stageIndex).planRestore(storedSchema);
+  public StageSchema getSchema(int stageIndex) {
+    return tasks.getOperatorFactory(stageIndex).getSchema();
   }
 }

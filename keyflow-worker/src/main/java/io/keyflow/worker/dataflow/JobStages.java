@@ -4,7 +4,6 @@ import io.keyflow.api.evolution.StageSchema;
 import io.keyflow.operators.view.ViewReader;
 import io.keyflow.state.DetachedKeyGroup;
 import io.keyflow.worker.task.WorkerJob;
-import java.util.function.IntFunction;
 
 /**
  * The keyed stages of one job on this worker. A deployment replaces the instance, and the indexes
@@ -34,6 +33,5 @@ public interface JobStages {
   /** Creates an empty key group to restore into. */
   DetachedKeyGroup createDetachedKeyGroup(int stageIndex, int keyGroup);
 
-  /** Like {@link #createDetachedKeyGroup}, for blocks written with {@code storedSchema}. */
-  IntFunction<DetachedKeyGroup> planRestore(int stageIndex, StageSchema storedSchema);
+  StageSchema getSchema(int stageIndex);
 }

@@ -1,8 +1,6 @@
 package io.keyflow.worker.restore;
 
 import io.keyflow.api.connector.CheckpointStore;
-import io.keyflow.api.evolution.JobSchema;
-import io.keyflow.api.evolution.StageSchema;
 import io.keyflow.checkpoint.CheckpointReader;
 import io.keyflow.checkpoint.CorruptCheckpointException;
 import io.keyflow.protocol.control.CheckpointReference;
@@ -23,7 +21,6 @@ import java.util.List;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
-import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -275,32 +272,17 @@ public final class KeyGroupLoader {
       var batch =
           new LoadBatch(
               source,
-              job.getCode().graph().stages().get(stageIndex).name(),
+              job.getSchema(stageIndex),
               keyGroups,
               read -> readQueue.submitRead(read, isNeeded));
       CompletableFuture<List<DetachedKeyGroup>> result =
           batch.loadKeyGroups(
               environment.getBlockingExecutor(),
-              () -> createKeyGroupFactory(source, loadedJob, stageIndex));
+              keyGroup -> loadedJob.createDetachedKeyGroup(stageIndex, keyGroup));
       var _ =
           result.whenComplete(
               (_, _) -> scheduler.execute(() -> finishBatch(source, stage, keyGroups, result)));
     }
-  }
-
-  /**
-   * Key groups of a stage that the checkpoint has are converted from its schema; those of a new
-   * stage are empty.
-   */
-  private static IntFunction<DetachedKeyGroup> createKeyGroupFactory(
-      CheckpointReader source, JobStages job, int stageIndex) {
-    for (StageSchema stored :
-        JobSchema.fromBytes(source.getManifest().getJob().getSchema().toByteArray()).stages()) {
-      if (stored.name().equals(job.getCode().graph().stages().get(stageIndex).name())) {
-        return job.planRestore(stageIndex, stored);
-      }
-    }
-    return keyGroup -> job.createDetachedKeyGroup(stageIndex, keyGroup);
   }
 
   private void finishBatch(

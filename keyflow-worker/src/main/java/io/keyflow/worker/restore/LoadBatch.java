@@ -2,6 +2,8 @@ package io.keyflow.worker.restore;
 
 import static java.util.Objects.requireNonNull;
 
+import io.keyflow.api.evolution.JobSchema;
+import io.keyflow.api.evolution.StageSchema;
 import io.keyflow.checkpoint.CheckpointReader;
 import io.keyflow.checkpoint.CheckpointReader.ChainLink;
 import io.keyflow.state.DetachedKeyGroup;
@@ -9,12 +11,12 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Function;
 import java.util.function.IntFunction;
-import java.util.function.Supplier;
 
 /**
  * Reads some key groups of one stage from one checkpoint.
@@ -28,7 +30,7 @@ final class LoadBatch {
   private static final long MAX_PREFETCHED_BYTES = 8 << 20;
 
   private final CheckpointReader reader;
-  private final String stage;
+  private final StageSchema stage;
   private final BitSet keyGroups;
   private final Function<ReadQueue.Read, CompletableFuture<?>> readQueue;
   private final Map<Integer, DetachedKeyGroup> states = new TreeMap<>();
@@ -36,7 +38,7 @@ final class LoadBatch {
 
   LoadBatch(
       CheckpointReader reader,
-      String stage,
+      StageSchema stage,
       BitSet keyGroups,
       Function<ReadQueue.Read, CompletableFuture<?>> readQueue) {
     this.readQueue = readQueue;
@@ -47,7 +49,7 @@ final class LoadBatch {
 
   /** Completes with all key groups of the batch, or frees all of them and fails. */
   CompletableFuture<List<DetachedKeyGroup>> loadKeyGroups(
-      Executor executor, Supplier<IntFunction<DetachedKeyGroup>> factory) {
+      Executor executor, IntFunction<DetachedKeyGroup> factory) {
     return CompletableFuture.runAsync(this::planReads, executor)
         .thenCompose(_ -> readIndexes())
         .thenCompose(_ -> applyObjects(executor, factory))
@@ -62,11 +64,28 @@ final class LoadBatch {
   }
 
   private void planReads() {
-    for (ChainLink link : reader.resolveChains(stage, keyGroups)) {
+    if (!isStageStored()) {
+      return;
+    }
+    for (ChainLink link : reader.resolveChains(stage.name(), keyGroups)) {
       if (!link.keyGroups().isEmpty()) {
-        reads.add(new ObjectRead(reader.getObjectReader(link.object()), stage, link));
+        reads.add(new ObjectRead(reader.getObjectReader(link.object()), stage.name(), link));
       }
     }
+  }
+
+  /** A stage that a later job has added is empty, also if a dropped one had its name. */
+  private boolean isStageStored() {
+    Optional<StageSchema> stored =
+        JobSchema.fromBytes(reader.getManifest().getJob().getSchema().toByteArray())
+            .findStage(stage.name())
+            .filter(stage::isSameStage);
+    if (stored.isPresent() && !stage.continues(stored.get())) {
+      throw new IllegalStateException(
+          "The job's schema of stage '%s' does not continue the checkpoint's. `keyflow restore` derives it again"
+              .formatted(stage.name()));
+    }
+    return stored.isPresent();
   }
 
   private CompletableFuture<?> readIndexes() {
@@ -79,10 +98,10 @@ final class LoadBatch {
 
   /** Each step of {@code applied} also waits for the previous one if either fails. */
   private CompletableFuture<?> applyObjects(
-      Executor executor, Supplier<IntFunction<DetachedKeyGroup>> factory) {
+      Executor executor, IntFunction<DetachedKeyGroup> factory) {
     // Element n completes once n objects are applied.
     List<CompletableFuture<?>> applied = new ArrayList<>();
-    applied.add(CompletableFuture.runAsync(() -> createKeyGroups(factory.get()), executor));
+    applied.add(CompletableFuture.runAsync(() -> createKeyGroups(factory), executor));
     int windowStart = 0;
     long windowBytes = 0;
     for (ObjectRead read : reads) {

@@ -42,7 +42,6 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
-import java.util.function.IntFunction;
 
 /** Records the control plane's calls. A key group's state is the concatenation of its blocks. */
 final class FakeDataflow implements Dataflow, JobStages {
@@ -152,8 +151,8 @@ final class FakeDataflow implements Dataflow, JobStages {
   }
 
   @Override
-  public IntFunction<DetachedKeyGroup> planRestore(int stageIndex, StageSchema storedSchema) {
-    return keyGroup -> createDetachedKeyGroup(stageIndex, keyGroup);
+  public StageSchema getSchema(int stageIndex) {
+    return StageSchema.of(getCode().graph().stages().get(stageIndex));
   }
 
   @Override
