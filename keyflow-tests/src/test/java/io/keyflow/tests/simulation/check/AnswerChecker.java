@@ -1,5 +1,6 @@
 package io.keyflow.tests.simulation.check;
 
+import io.keyflow.protocol.assignment.AssignmentUpdates;
 import static java.util.Objects.requireNonNull;
 
 import io.keyflow.coordinator.metadata.MetadataQueries;
@@ -140,7 +141,7 @@ public final class AnswerChecker {
         history.inheritInputTimes(attempts.lastEntry().getValue());
       }
       attempts.put(attempt.getNumber(), history);
-      rollbacks.recordAttemptStart(attempt.getNumber());
+      rollbacks.recordAttemptStart(attempt.getNumber(), AssignmentUpdates.indexByIncarnation(attempt.getAssignment()).keySet());
     }
     attempts
         .lastEntry()

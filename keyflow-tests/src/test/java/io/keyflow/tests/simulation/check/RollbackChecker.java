@@ -1,5 +1,6 @@
 package io.keyflow.tests.simulation.check;
 
+import java.util.Set;
 import io.keyflow.tests.simulation.check.AnswerChecker.Answer;
 import io.keyflow.tests.simulation.workload.Totals;
 import io.keyflow.testsupport.runtime.EventQueue;
@@ -41,7 +42,12 @@ final class RollbackChecker {
     return earlyAnswerCount;
   }
 
-  void recordAttemptStart(long attempt) {
+  /** An attempt without members stops the job or restores a checkpoint, as an operator has asked. */
+  void recordAttemptStart(long attempt, Set<Long> memberIncarnations) {
+    if (memberIncarnations.isEmpty()) {
+      greatestAnswers.clear();
+    }
+    greatestTimerAnswers.values().removeIf(timers -> !memberIncarnations.contains(timers.incarnation()));
     latestAttempt = attempt;
     latestAttemptStartNanos = events.getNowNanos();
   }
