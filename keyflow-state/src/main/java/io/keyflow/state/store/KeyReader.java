@@ -61,6 +61,9 @@ public final class KeyReader implements KeyState {
   private final ByteWriter heldHeaderCopy = new ByteWriter(0);
   private final ReadBudget budget = new ReadBudget();
 
+  /** One instance for all uses, because a second class would deoptimize reads in a recovery. */
+  private final Runnable advanceCopy = this::copyInAdvance;
+
   /** The lookups of this read since its second run. A copied value is empty or one element. */
   private final Map<MapLookup, byte[]> valueByLookup = new HashMap<>();
 
@@ -69,7 +72,6 @@ public final class KeyReader implements KeyState {
   private int pageSlot;
   private long version;
   private boolean hasConflict;
-  private boolean hadExpired;
 
   KeyReader(
       TableSchema schema,
@@ -104,7 +106,7 @@ public final class KeyReader implements KeyState {
     readId++;
     try {
       for (runIndex = 0; ; runIndex++) {
-        Result outcome = startRun(this::copyInAdvance);
+        Result outcome = startRun(advanceCopy);
         if (outcome != Result.FOUND) {
           return outcome;
         }
@@ -156,12 +158,15 @@ public final class KeyReader implements KeyState {
    */
   public boolean isRolledBack(int keyGroup, byte[] key, int length) {
     section.selectKey(keyGroup, key, 0, length);
+    runIndex = 0;
     try {
       // The lookup of the key group comes first, because an adoption adds its keys before itself.
-      return section.runCopy(this::checkExpiry) != ReadSection.Outcome.VALID
-          || hadExpired
-          || section.getHeldHeaderEntry() != Memory.NULL
+      Result outcome = startRun(advanceCopy);
+      return (outcome != Result.FOUND && outcome != Result.ABSENT)
+          || (outcome == Result.FOUND && rolledBackKeys.containsTimestamp(section.getTimestamp()))
           || rolledBackKeys.containsKey(keyGroup, section.getKey().getHash());
+    } catch (ReadLimitException _) {
+      return true; // Only a held key's header is copied.
     } finally {
       section.resumeWriter();
     }
@@ -282,12 +287,6 @@ public final class KeyReader implements KeyState {
   @Override
   public ByteReader readMapEntries(int slot) {
     return converter.copyState(slot, readStoredElements(slot));
-  }
-
-  private void checkExpiry() {
-    hadExpired =
-        section.getEntry() != Memory.NULL
-            && rolledBackKeys.containsTimestamp(Entry.getTimestamp(section.getEntry()));
   }
 
   private Result startRun(Runnable copy) {

@@ -59,6 +59,7 @@ final class ReadSection {
   private long entry;
   private long heldHeaderEntry;
   private long version;
+  private long timestamp;
   private boolean isPausingWriter;
   private volatile boolean isWaitingForWriter;
 
@@ -193,6 +194,11 @@ final class ReadSection {
     return version;
   }
 
+  /** Returns the timestamp of {@link #getEntry}, which must exist. */
+  long getTimestamp() {
+    return timestamp;
+  }
+
   private boolean tryCopy(Runnable copy) {
     SequenceLock lock = group.getLock();
     stamp = lock.beginRead();
@@ -225,6 +231,7 @@ final class ReadSection {
       entry = Memory.NULL;
     } else {
       version = Entry.getVersion(entry);
+      timestamp = Entry.getTimestamp(entry);
       if (schema.hasOnlyDroppedStates(entry)) {
         entry = Memory.NULL;
       }
