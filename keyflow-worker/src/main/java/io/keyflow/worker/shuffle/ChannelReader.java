@@ -26,9 +26,8 @@ public final class ChannelReader {
   private int windowBytes;
   private long periodEndNanos = Long.MIN_VALUE;
 
-  /** The negative start gives a new epoch, which may begin with a replay, its whole window. */
-  private long periodStartBytes = Integer.MIN_VALUE;
-
+  private int periodCount;
+  private long periodStartBytes;
   private long previousPeriodBytes;
 
   ChannelReader(Channel channel, BatchPool pool) {
@@ -81,6 +80,16 @@ public final class ChannelReader {
     return windowBytes;
   }
 
+  /** Returns about a second of the channel's traffic. */
+  long getRecentBytes() {
+    return Math.max(previousPeriodBytes, consumedBytes - periodStartBytes);
+  }
+
+  /** Returns what is still queued of an earlier, larger window. */
+  long getExcessBytes() {
+    return Math.max(0, channel.getQueuedBytes() - windowBytes);
+  }
+
   /**
    * Sets the window to about a second of the channel's recent traffic, and at most {@code
    * maxWindowBytes}. In a burst it doubles with each round trip, so the queues do not fill before
@@ -91,8 +100,10 @@ public final class ChannelReader {
       previousPeriodBytes = consumedBytes - periodStartBytes;
       periodStartBytes = consumedBytes;
       periodEndNanos = nowNanos + TRAFFIC_PERIOD_NANOS;
+      periodCount++;
     }
-    long trafficBytes = Math.max(previousPeriodBytes, consumedBytes - periodStartBytes);
+    // A new epoch, which may begin with a replay, gets its whole window.
+    long trafficBytes = periodCount == 1 ? maxWindowBytes : getRecentBytes();
     int idleBytes = Math.max(MIN_IDLE_WINDOW_BYTES, maxWindowBytes / IDLE_WINDOW_DIVISOR);
     setWindow((int) Math.min(maxWindowBytes, idleBytes + trafficBytes));
   }

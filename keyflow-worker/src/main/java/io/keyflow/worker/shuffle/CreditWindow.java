@@ -11,6 +11,9 @@ import java.util.function.DoubleSupplier;
  */
 final class CreditWindow {
 
+  /** The fraction of the queues that is divided evenly, so that a quiet input can start a burst. */
+  private static final double EVEN_FRACTION = 0.25;
+
   private final ShuffleConfig config;
   private final DoubleSupplier taskBytesPerNano;
   private double outputBytesPerNano = Double.POSITIVE_INFINITY;
@@ -51,9 +54,28 @@ final class CreditWindow {
     transferredBytes += byteCount;
   }
 
-  /** Returns the window of each of {@code inputCount} inputs. */
+  /** Returns the mean window of {@code inputCount} inputs. */
   int getWindowBytes(int inputCount) {
     return config.computeWindowBytes(
         Math.min(outputBytesPerNano, taskBytesPerNano.getAsDouble()), inputCount);
+  }
+
+  /**
+   * Sets the windows of the router's inputs, mostly in proportion to their recent traffic. A busy
+   * partition can then continue for as long as the others while a barrier or a receiver is late.
+   */
+  void divideAmong(ChannelReader[] inputs, long nowNanos) {
+    int evenBytes = getWindowBytes(inputs.length);
+    double dividedBytes = (1 - EVEN_FRACTION) * evenBytes * inputs.length;
+    double totalWeight = 0;
+    for (ChannelReader input : inputs) {
+      dividedBytes -= input.getExcessBytes();
+      totalWeight += evenBytes + input.getRecentBytes();
+    }
+    double bytesPerWeight = Math.max(0, dividedBytes) / totalWeight;
+    for (ChannelReader input : inputs) {
+      double shareBytes = bytesPerWeight * (double) (evenBytes + input.getRecentBytes());
+      input.adaptWindow((int) (EVEN_FRACTION * evenBytes + shareBytes), nowNanos);
+    }
   }
 }

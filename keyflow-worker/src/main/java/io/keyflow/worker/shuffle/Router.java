@@ -88,9 +88,8 @@ final class Router {
     for (ChannelWriter output : outputs) {
       pauseRequest = pauseRequest.mergeWith(output.getPauseRequest());
     }
-    int windowBytes = window.getWindowBytes(inputs.length);
+    window.divideAmong(inputs, nowNanos);
     for (ChannelReader input : inputs) {
-      input.adaptWindow(windowBytes, nowNanos);
       input.setPauseRequest(pauseRequest);
     }
   }

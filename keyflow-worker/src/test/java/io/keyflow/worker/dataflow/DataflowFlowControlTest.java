@@ -71,6 +71,26 @@ class DataflowFlowControlTest {
     }
   }
 
+  /** An even division would give the busy partition a twelfth of the receiver's queue. */
+  @Test
+  void queuesMostForTheBusiestPartitionWhileAReceiverIsPaused() {
+    int workerCount = 12;
+    try (var cluster = new TestCluster(workerCount, 1).startJob(CountingJob::defineOneStage, workerCount, Map.of("shuffle.buffer-size", "64KiB"))) {
+      TestWorker receiver = cluster.workers.getLast();
+      String key = TestCluster.KEYS.stream().filter(candidate -> KeyGroups.getKeyGroup(candidate) >= 240).findFirst().orElseThrow();
+      for (int step = 0; step < 300; step++) {
+        receiver.setKeyedTasksPaused(step >= 250);
+        for (int index = 0; index < 100; index++) {
+          cluster.source.appendRecord(0, new Event(key, key, index).toJson());
+        }
+        cluster.advanceMillis(10);
+      }
+
+      // The queue of the key's task has 32 KiB, and that of its router at most 64 KiB.
+      assertThat(receiver.dataflow.sampleStatistics().getBufferedBytes()).isBetween(64L << 10, 100L << 10);
+    }
+  }
+
   @Test
   void countsTheGrowingBacklogOfASourceWithoutCredit() {
     try (var cluster =
