@@ -56,6 +56,8 @@ record Tasks(List<List<SourceTask<?>>> sources, List<List<KeyedTask<?>>> stages)
               environment.getClock(),
               environment.getBlockingExecutor(),
               settings.sourceTaskCount(),
+              // A small worker has one task, which one busy partition can saturate.
+              Math.max(settings.sourceTaskCount(), Math.min(2, environment.getProcessorCount())),
               new AtomicInteger(),
               replayBufferBytes,
               tables);

@@ -16,6 +16,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 class DataflowCatchUpTest {
   private static final int CATCH_UP_OFFSET = 100;
   private static final int SPLIT_EVENT_COUNT = 1000;
+  private static final String SERVE_WHILE_BEHIND = "source.serve-while-behind";
 
   /** With 12 splits, the unreadable one shares its task with two others. */
   @ParameterizedTest
@@ -82,6 +83,47 @@ class DataflowCatchUpTest {
     }
   }
 
+  /** R4. */
+  @Test
+  void finishesTheReplayOfItsOwnSplitsWithoutTheSource() {
+    try (var cluster = createClusterWithUnreachableSource(Map.of(SERVE_WHILE_BEHIND, "true"))) {
+      for (int count = 0; count < 2; count++) {
+        cluster.startAttempt(cluster.workers);
+
+        cluster.waitUntil(() -> isReplayed(cluster));
+
+        assertThat(cluster.sumCounts(0)).isEqualTo(SPLIT_EVENT_COUNT);
+        assertThat(cluster.workers)
+            .allMatch(worker -> worker.dataflow.sampleCatchUp().lagMillis() < 700);
+      }
+    }
+  }
+
+  /** R4. */
+  @ParameterizedTest
+  @ValueSource(
+      strings = {"moved split", "missed attempt", "no replay buffer", "no serving while behind"})
+  void finishesOtherReplaysOnlyWithTheSource(String cause) {
+    try (var cluster =
+        createClusterWithUnreachableSource(
+            switch (cause) {
+              case "no replay buffer" ->
+                  Map.of(SERVE_WHILE_BEHIND, "true", "source.replay-buffer-size", "0B");
+              case "no serving while behind" -> Map.of(SERVE_WHILE_BEHIND, "false");
+              default -> Map.of(SERVE_WHILE_BEHIND, "true");
+            })) {
+      cluster.attempt += cause.equals("missed attempt") ? 1 : 0;
+      cluster.startAttempt(cluster.workers.subList(0, cause.equals("moved split") ? 1 : 2));
+
+      cluster.advanceMillis(500);
+
+      assertThat(cluster.members).noneMatch(worker -> worker.dataflow.sampleCatchUp().isReplayed());
+      cluster.source.setFailure(null);
+      cluster.waitUntil(() -> isReplayed(cluster));
+      assertThat(cluster.sumCounts(0)).isEqualTo(SPLIT_EVENT_COUNT);
+    }
+  }
+
   @Test
   void doesNotWaitForAnEventThatAnEarlierStageHolds() {
     try (var cluster =
@@ -105,6 +147,25 @@ class DataflowCatchUpTest {
         assertThat(worker.dataflow.getLagMillis()).isGreaterThan(5000);
       }
     }
+  }
+
+  /** Returns two workers that have applied events since their checkpoint. */
+  private static TestCluster createClusterWithUnreachableSource(Map<String, String> settings) {
+    var cluster = new TestCluster(2, 1).startJob(new CountingJob(), 2, settings);
+    cluster.waitUntilCaughtUp();
+    cluster.takeCheckpoint();
+    CountingJob.appendEvents(cluster, SPLIT_EVENT_COUNT);
+    cluster.waitUntil(() -> cluster.sumCounts(0) == SPLIT_EVENT_COUNT);
+    cluster.source.setFailure(new IOException("injected outage"));
+    return cluster;
+  }
+
+  private static boolean isReplayed(TestCluster cluster) {
+    return cluster.members.stream()
+        .allMatch(
+            worker ->
+                worker.caughtUpAttempt == cluster.attempt
+                    && worker.dataflow.sampleCatchUp().isReplayed());
   }
 
   private static void defineSlowJob(JobBuilder job, TestCluster cluster) {

@@ -75,9 +75,16 @@ class DataflowFlowControlTest {
   @Test
   void queuesMostForTheBusiestPartitionWhileAReceiverIsPaused() {
     int workerCount = 12;
-    try (var cluster = new TestCluster(workerCount, 1).startJob(CountingJob::defineOneStage, workerCount, Map.of("shuffle.buffer-size", "64KiB"))) {
+    try (var cluster =
+        new TestCluster(workerCount, 1)
+            .startJob(
+                CountingJob::defineOneStage, workerCount, Map.of("shuffle.buffer-size", "64KiB"))) {
       TestWorker receiver = cluster.workers.getLast();
-      String key = TestCluster.KEYS.stream().filter(candidate -> KeyGroups.getKeyGroup(candidate) >= 240).findFirst().orElseThrow();
+      String key =
+          TestCluster.KEYS.stream()
+              .filter(candidate -> KeyGroups.getKeyGroup(candidate) >= 240)
+              .findFirst()
+              .orElseThrow();
       for (int step = 0; step < 300; step++) {
         receiver.setKeyedTasksPaused(step >= 250);
         for (int index = 0; index < 100; index++) {
@@ -87,7 +94,8 @@ class DataflowFlowControlTest {
       }
 
       // The queue of the key's task has 32 KiB, and that of its router at most 64 KiB.
-      assertThat(receiver.dataflow.sampleStatistics().getBufferedBytes()).isBetween(64L << 10, 100L << 10);
+      assertThat(receiver.dataflow.sampleStatistics().getBufferedBytes())
+          .isBetween(64L << 10, 100L << 10);
     }
   }
 

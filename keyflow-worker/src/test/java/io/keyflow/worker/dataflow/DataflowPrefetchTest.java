@@ -33,8 +33,21 @@ class DataflowPrefetchTest {
   }
 
   @Test
+  void theAttemptDecodesNothingWhileAnIdleTaskFollowsTheSplit() {
+    prepareAttempt();
+    appendEvents(cluster, 50);
+    cluster.advanceMillis(200);
+    decodedEventCount = 0;
+
+    assertRecoveredCount(350);
+
+    assertThat(decodedEventCount).isZero();
+  }
+
+  @Test
   void theAttemptDecodesOnlyTheEventsThatFollowThePrefetch() {
     prepareAttempt();
+    cluster.advanceMillis(1000);
     assertThat(cluster.sumCounts(0)).isEqualTo(300);
     cluster.source.appendRecord(
         1, new CountingJob.Event(TestCluster.KEYS.getFirst(), "", 0).toJson());

@@ -64,6 +64,9 @@ final class TestWorker implements DataflowListener {
             .setKeyedTaskCount(TASK_COUNT)
             .build();
     var worker = Settings.bind(WorkerConfig.class, Settings.selectSection(settings, "worker"));
+    // Unless a test says otherwise, a replay includes all input from before its attempt.
+    Map<String, String> sourceSettings = new HashMap<>(Settings.selectSection(settings, "source"));
+    sourceSettings.putIfAbsent("serve-while-behind", "false");
     var dataflowSettings =
         new DataflowSettings(
             descriptor.getIncarnation(),
@@ -72,7 +75,7 @@ final class TestWorker implements DataflowListener {
             TASK_COUNT,
             TASK_COUNT,
             Settings.bind(ShuffleConfig.class, Settings.selectSection(settings, "shuffle")),
-            Settings.bind(SourceConfig.class, Settings.selectSection(settings, "source")),
+            Settings.bind(SourceConfig.class, sourceSettings),
             new FailureSettings(worker.functionTimeout(), worker.heldEventsSize().bytes(), "test"));
     dataflow =
         new TaskGraph(

@@ -1,9 +1,9 @@
 package io.keyflow.tests.simulation.check;
 
-import io.keyflow.protocol.assignment.AssignmentUpdates;
 import static java.util.Objects.requireNonNull;
 
 import io.keyflow.coordinator.metadata.MetadataQueries;
+import io.keyflow.protocol.assignment.AssignmentUpdates;
 import io.keyflow.protocol.manifest.SplitPosition;
 import io.keyflow.protocol.metadata.Attempt;
 import io.keyflow.protocol.metadata.ClusterMetadata;
@@ -141,7 +141,9 @@ public final class AnswerChecker {
         history.inheritInputTimes(attempts.lastEntry().getValue());
       }
       attempts.put(attempt.getNumber(), history);
-      rollbacks.recordAttemptStart(attempt.getNumber(), AssignmentUpdates.indexByIncarnation(attempt.getAssignment()).keySet());
+      rollbacks.recordAttemptStart(
+          attempt.getNumber(),
+          AssignmentUpdates.indexByIncarnation(attempt.getAssignment()).keySet());
     }
     attempts
         .lastEntry()

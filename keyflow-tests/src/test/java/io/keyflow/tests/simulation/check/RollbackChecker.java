@@ -1,12 +1,12 @@
 package io.keyflow.tests.simulation.check;
 
-import java.util.Set;
 import io.keyflow.tests.simulation.check.AnswerChecker.Answer;
 import io.keyflow.tests.simulation.workload.Totals;
 import io.keyflow.testsupport.runtime.EventQueue;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 
 /**
  * Checks that a recovery takes no answer back unless it has given up waiting for its replay (R4).
@@ -42,12 +42,16 @@ final class RollbackChecker {
     return earlyAnswerCount;
   }
 
-  /** An attempt without members stops the job or restores a checkpoint, as an operator has asked. */
+  /**
+   * An attempt without members stops the job or restores a checkpoint, as an operator has asked.
+   */
   void recordAttemptStart(long attempt, Set<Long> memberIncarnations) {
     if (memberIncarnations.isEmpty()) {
       greatestAnswers.clear();
     }
-    greatestTimerAnswers.values().removeIf(timers -> !memberIncarnations.contains(timers.incarnation()));
+    greatestTimerAnswers
+        .values()
+        .removeIf(timers -> !memberIncarnations.contains(timers.incarnation()));
     latestAttempt = attempt;
     latestAttemptStartNanos = events.getNowNanos();
   }

@@ -1,22 +1,27 @@
 package io.keyflow.worker.task.source;
 
 import io.keyflow.api.connector.SourceReader;
+import io.keyflow.protocol.manifest.SplitId;
 import io.keyflow.protocol.manifest.SplitPosition;
 import io.keyflow.runtime.Clock;
 import io.keyflow.worker.shuffle.Progress;
 import io.keyflow.worker.task.source.SourceLag.BlockingSplit;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Follows how far the splits of one source task and attempt are behind their input (Q3), and
  * whether they have reached the logged positions (R2). It never waits for the source.
  *
  * <p>Invariant: in a recovery, a split counts as more than {@code source.catch-up-lag} behind, on
- * every worker's clock, until the task has passed an end that was observed in this attempt. So a
- * recovery that ends for its small lag has all input from before the attempt.
+ * every worker's clock, until the task has passed an end that was observed in this attempt, or its
+ * {@link SentPosition}. So a recovery that ends for its small lag has all input that was applied
+ * before.
  *
  * <p>Thread ownership: the source task's thread.
  */
@@ -28,6 +33,11 @@ final class CatchUpTracker {
     final long catchUpOffset;
     long endOffset = -1;
 
+    /** Null if another task may have sent more of the split, or once the replay has reached it. */
+    @Nullable SentPosition earlierPosition;
+
+    boolean hasReachedEarlierPosition;
+
     TrackedSplit(SplitState state, SplitLag lag, long catchUpOffset) {
       this.state = state;
       this.lag = lag;
@@ -37,6 +47,10 @@ final class CatchUpTracker {
     BlockingSplit describeBlock(long targetOffset) {
       return new BlockingSplit(
           state.getName(), state.getNextOffset(), targetOffset, endOffset < targetOffset);
+    }
+
+    boolean isReplayed() {
+      return hasReachedEarlierPosition || lag.isConfirmed();
     }
 
     /** A lower end does not count: a new partition leader's high watermark can be behind. */
@@ -82,6 +96,53 @@ final class CatchUpTracker {
     }
     splits.forEach(this::addRecordTime);
     lagRecordCountNanos = splits.isEmpty() ? Progress.NO_INPUT : Progress.UNKNOWN_TIME;
+  }
+
+  /** Lets the replay of these splits end without a reply from the source. */
+  void setEarlierPositions(Map<SplitId, SentPosition> positions) {
+    for (TrackedSplit split : splits) {
+      SentPosition position = positions.get(split.state.getId());
+      if (position != null && position.identity().equals(split.state.getIdentity())) {
+        split.earlierPosition = position;
+      }
+    }
+  }
+
+  /** Returns the argument of {@link #setEarlierPositions} for the attempt that follows this one. */
+  Map<SplitId, SentPosition> listSentPositions() {
+    Map<SplitId, SentPosition> positions = new HashMap<>();
+    for (TrackedSplit split : splits) {
+      SplitState state = split.state;
+      if (state.isInterrupted()) {
+        continue; // It may have sent records beyond its offset.
+      }
+      if (split.isReplayed()) {
+        positions.put(
+            state.getId(),
+            new SentPosition(
+                state.getIdentity(), state.getNextOffset(), split.lag.getReadUpToNanos()));
+      } else if (split.earlierPosition != null) {
+        positions.put(state.getId(), split.earlierPosition);
+      }
+    }
+    return positions;
+  }
+
+  /**
+   * Returns whether the task has sent all that an earlier epoch can have sent of its splits (R4).
+   */
+  boolean checkReplay() {
+    boolean isReplayed = true;
+    for (TrackedSplit split : splits) {
+      SentPosition earlier = split.earlierPosition;
+      if (earlier != null && split.state.getNextOffset() >= earlier.nextOffset()) {
+        split.earlierPosition = null;
+        split.hasReachedEarlierPosition = true;
+        split.lag.advanceTo(earlier.readUpToNanos());
+      }
+      isReplayed &= split.isReplayed();
+    }
+    return isReplayed;
   }
 
   boolean hasReachedCatchUpOffsets() {

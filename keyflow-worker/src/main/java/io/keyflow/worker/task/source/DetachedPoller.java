@@ -44,6 +44,11 @@ final class DetachedPoller<T> {
     return job != null && !job.isDone();
   }
 
+  /** Returns whether the latest poll has delivered anything, valid or not. */
+  boolean hasResult() {
+    return job != null;
+  }
+
   boolean hasDecodeFailed() {
     return job != null && job.isDone() && job.getFailure() != null;
   }

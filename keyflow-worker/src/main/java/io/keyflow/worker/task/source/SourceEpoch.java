@@ -91,6 +91,7 @@ final class SourceEpoch<T> {
   private boolean isPositioned;
   private boolean needsSeek;
   private boolean isCaughtUp;
+  private boolean isReplayed;
   private boolean isBacklogRead;
   private boolean wasLastPollEmpty;
   private boolean isPollingOnSchedule;
@@ -103,6 +104,7 @@ final class SourceEpoch<T> {
       SourceTask<T> task,
       TaskEpoch epoch,
       List<SplitPosition> positions,
+      Map<SplitId, SentPosition> earlierPositions,
       Map<Integer, ChannelWriter> channelsByStage) {
     this.task = task;
     this.definition = task.getDefinition();
@@ -162,6 +164,7 @@ final class SourceEpoch<T> {
                 ? definition.config().catchUpLag().plusNanos(SplitLag.END_VALIDITY_NANOS)
                 : Duration.ZERO,
             stalls);
+    catchUp.setEarlierPositions(earlierPositions);
     eventTime = computeEventTime();
     // Before the reader is used, so that an unreachable source cannot delay the catch-up marker.
     writeProgress();
@@ -322,7 +325,8 @@ final class SourceEpoch<T> {
         epoch,
         futureSplits,
         new DetachedPoller<>(task, epoch, channelsByStage, futureSplits),
-        task.getPrefetchedBatches());
+        task.getPrefetchedBatches(),
+        /* delaysOwnSplits= */ !splits.isEmpty());
   }
 
   /** Returns whether the next poll does not wait for records. */
@@ -388,10 +392,18 @@ final class SourceEpoch<T> {
     onSent.run();
   }
 
-  /** Lets the next attempt replay all output of this one. */
-  void endRecording() {
+  /**
+   * Lets the epoch {@code next} replay all output of this one, and returns the positions at which
+   * its replay may end.
+   */
+  Map<SplitId, SentPosition> endRecording(TaskEpoch next) {
     flushOutput();
     retainedBatches.endSegment(listPositions());
+    // In an attempt between the two, another worker may have read the splits.
+    return definition.config().serveWhileBehind()
+            && next.attempt().value() == epoch.attempt().value() + 1
+        ? catchUp.listSentPositions()
+        : Map.of();
   }
 
   private SplitState createSplit(SplitPosition position, boolean isRecovery) {
@@ -435,8 +447,10 @@ final class SourceEpoch<T> {
       requireNonNull(splitsById.get(end.getId())).advanceTo(end);
     }
     status.setLag(catchUp.measureLag());
-    if (!isCaughtUp && catchUp.hasReachedCatchUpOffsets()) {
-      writeProgress(); // The marker must not wait for a poll, which can fail.
+    if (!isReplayed
+        && catchUp.hasReachedCatchUpOffsets()
+        && (!isCaughtUp || catchUp.checkReplay())) {
+      writeProgress(); // A marker must not wait for a poll, which can fail.
     }
     return Tasklet.RUN_AGAIN;
   }
@@ -507,12 +521,17 @@ final class SourceEpoch<T> {
   }
 
   private void writeProgress() {
+    if (!isReplayed
+        && catchUp.checkReplay()
+        && (isCaughtUp || catchUp.hasReachedCatchUpOffsets())) {
+      isReplayed = true;
+      eventTime = computeEventTime(); // The replay ends only with its event-time timers.
+    }
     SourceLag lag = catchUp.measureLag();
     status.setLag(lag);
     if (!isBacklogRead && catchUp.isConfirmed()) {
       isBacklogRead = true;
       status.setBacklogReadNanos(clock.getElapsedNanos());
-      eventTime = computeEventTime(); // The replay ends only with its event-time timers.
     }
     status.setEventTimeWaitCause(
         checksSplitList ? task.getUnassignedSplits().findWaitCause() : null);
@@ -524,7 +543,7 @@ final class SourceEpoch<T> {
                 ? eventTime.mergeWith(task.getUnassignedSplits().pollWatermark(epoch.splits()))
                 : eventTime,
             isCaughtUp,
-            isCaughtUp && isBacklogRead,
+            isReplayed,
             lag.readUpToNanos(),
             catchUp.computeDueMillis()));
     lastProgressNanos = clock.getElapsedNanos();

@@ -53,6 +53,7 @@ public final class SourceTask<T> extends MailboxTask implements HeldEventHandler
    * What the tasks of one source share.
    *
    * @param hasTimeToLive whether a stage downstream of the source has a TTL
+   * @param decodeThreadCount the threads that the tasks with a backlog divide among themselves
    */
   public record Definition<T>(
       SourceNode<T> node,
@@ -63,6 +64,7 @@ public final class SourceTask<T> extends MailboxTask implements HeldEventHandler
       Clock clock,
       Executor decodeExecutor,
       int taskCount,
+      int decodeThreadCount,
       AtomicInteger backloggedTaskCount,
       AtomicLong replayBufferBytes,
       ReferenceTables tables) {}
@@ -123,13 +125,12 @@ public final class SourceTask<T> extends MailboxTask implements HeldEventHandler
     long changeCount = ++epochChangeCount;
     postCommand(
         () -> {
-          if (current != null) {
-            current.endRecording();
-          }
+          Map<SplitId, SentPosition> earlierPositions =
+              current == null ? Map.of() : current.endRecording(epoch);
           clearAttempt();
           listener = epoch.listener();
           isWarmUpNeeded &= splits.isEmpty();
-          current = new SourceEpoch<>(this, epoch, splits, channelsByStage);
+          current = new SourceEpoch<>(this, epoch, splits, earlierPositions, channelsByStage);
           startedEpochChangeCount = changeCount;
         });
   }
@@ -306,7 +307,9 @@ public final class SourceTask<T> extends MailboxTask implements HeldEventHandler
 
   /** Returns this task's share of the threads, which the tasks with a backlog divide evenly. */
   int getDecodeThreadCount() {
-    return isBacklogged ? definition.taskCount() / definition.backloggedTaskCount().get() : 1;
+    return isBacklogged
+        ? definition.decodeThreadCount() / definition.backloggedTaskCount().get()
+        : 1;
   }
 
   @Override

@@ -101,6 +101,13 @@ public final class SplitLag {
     }
   }
 
+  /**
+   * Advances the bound to one that an earlier attempt had at this offset, without a confirmation.
+   */
+  void advanceTo(long timeNanos) {
+    readUpToNanos = Math.max(readUpToNanos, timeNanos);
+  }
+
   /** Continues with the ends of a position, none of which counts as later than {@code maxNanos}. */
   void restoreEnds(List<UnreadEnd> ends, long positionNanos, long maxNanos) {
     for (UnreadEnd end : ends) {

@@ -21,6 +21,9 @@ final class SplitPrefetch<T> {
   /** The task's own splits wait meanwhile, because they share its reader. */
   private static final long TIMEOUT_NANOS = 150_000_000;
 
+  /** A task without splits follows their end until the attempt starts, or for this long. */
+  private static final long IDLE_TASK_TIMEOUT_NANOS = 1_000_000_000;
+
   private static final Duration POLL_TIMEOUT = Duration.ofMillis(20);
   private static final long EMPTY_POLL_INTERVAL_NANOS = 1_000_000;
 
@@ -29,6 +32,7 @@ final class SplitPrefetch<T> {
   private final List<SplitState> splits;
   private final DetachedPoller<T> poller;
   private final RetainedBatches batches;
+  private final boolean delaysOwnSplits;
   private final long deadlineNanos;
   private boolean hasReadToEnd;
   private boolean isFinished;
@@ -41,13 +45,16 @@ final class SplitPrefetch<T> {
       TaskEpoch epoch,
       List<SplitState> splits,
       DetachedPoller<T> poller,
-      RetainedBatches batches) {
+      RetainedBatches batches,
+      boolean delaysOwnSplits) {
+    this.delaysOwnSplits = delaysOwnSplits;
     this.clock = clock;
     this.epoch = epoch;
     this.splits = splits;
     this.poller = poller;
     this.batches = batches;
-    deadlineNanos = clock.getElapsedNanos() + TIMEOUT_NANOS;
+    deadlineNanos =
+        clock.getElapsedNanos() + (delaysOwnSplits ? TIMEOUT_NANOS : IDLE_TASK_TIMEOUT_NANOS);
     batches.clear();
     batches.startAttempt(
         splits.stream().map(SplitState::getStartPosition).toList(), epoch.splits());
@@ -66,12 +73,12 @@ final class SplitPrefetch<T> {
       return Math.max(0, deadlineNanos - clock.getElapsedNanos());
     }
     // The attempt itself deals with a record that fails, is rejected or goes to a sink.
-    isFinished = !retainResult() || hasReadToEnd;
+    isFinished = (poller.hasResult() && !retainResult()) || hasReadToEnd;
     if (isFinished) {
       return Tasklet.RUN_AGAIN;
     }
     int recordCount = poller.pollRecords(reader, POLL_TIMEOUT);
-    hasReadToEnd = true;
+    hasReadToEnd = delaysOwnSplits;
     for (int index = 0; index < splits.size(); index++) {
       hasReadToEnd &= reader.estimateLagRecords(index) == 0;
     }

@@ -60,6 +60,10 @@ final class SplitState {
     return start.getId();
   }
 
+  String getIdentity() {
+    return identity;
+  }
+
   SplitPosition getStartPosition() {
     return start;
   }

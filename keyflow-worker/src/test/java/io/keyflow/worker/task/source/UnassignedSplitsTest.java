@@ -126,6 +126,7 @@ class UnassignedSplitsTest implements Clock, Source {
         this,
         Runnable::run,
         1,
+        1,
         new AtomicInteger(),
         new AtomicLong(),
         null);
