@@ -347,7 +347,10 @@ class ProtectionScenarioTest extends SimulationScenario {
     cluster.addCoordinatorEventListener(
         (type, _) -> {
           if (type.equals("handoff_committed")) {
-            cluster.getStore().getStall().activateFor(Duration.ofSeconds(8));
+            // A stall of the store would suspend any one request, not necessarily the barrier's.
+            var store = cluster.getLeader().getStore();
+            store.setUploadDuration(".manifest", Duration.ofSeconds(8));
+            events.schedule(Duration.ofSeconds(8), () -> store.setUploadDuration(Duration.ZERO));
           } else if (type.equals("checkpoint_replicated")
               && !isInjected
               && cluster.getMetadata().getReplicatedCheckpoint().getHoldingsCount() == 3) {
