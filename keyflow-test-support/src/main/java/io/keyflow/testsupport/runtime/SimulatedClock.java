@@ -1,5 +1,7 @@
 package io.keyflow.testsupport.runtime;
 
+import org.jspecify.annotations.Nullable;
+import java.util.function.ObjLongConsumer;
 import io.keyflow.runtime.SynchronizedClock;
 import java.time.Duration;
 
@@ -11,6 +13,8 @@ public final class SimulatedClock extends SynchronizedClock {
   /** Just within the 1% by which a witness's clock may be slower than the worker's. */
   private static final double WITNESS_RATE_RATIO = 0.991;
 
+  private static final long NO_TASK = Long.MIN_VALUE;
+
   private final EventQueue events;
   private final long originNanos;
   private final double rate;
@@ -18,6 +22,8 @@ public final class SimulatedClock extends SynchronizedClock {
   private long taskCostNanos;
   private long stopEndNanos;
   private long stoppedNanos;
+  private @Nullable ObjLongConsumer<String> costListener;
+  private long realTaskStartNanos = NO_TASK;
 
   SimulatedClock(EventQueue events) {
     this.events = events;
@@ -56,7 +62,11 @@ public final class SimulatedClock extends SynchronizedClock {
   }
 
   private long getRunningNanos() {
-    return Math.max(events.getNowNanos(), stopEndNanos) - stoppedNanos + taskCostNanos;
+    return Math.max(events.getNowNanos(), stopEndNanos) - stoppedNanos + taskCostNanos + getRealTaskNanos();
+  }
+
+  private long getRealTaskNanos() {
+    return realTaskStartNanos == NO_TASK ? 0 : System.nanoTime() - realTaskStartNanos;
   }
 
   public void setWallOffset(Duration offset) {
@@ -71,11 +81,25 @@ public final class SimulatedClock extends SynchronizedClock {
     taskCostNanos += cost.toNanos();
   }
 
-  long measureCost(Runnable task) {
+  /**
+   * Makes each task take the real time that it runs, so that a run is no longer reproducible. {@code
+   * listener} receives its thread's name and that time in nanoseconds.
+   */
+  public void chargeRealTime(ObjLongConsumer<String> listener) {
+    costListener = listener;
+  }
+
+  long measureCost(String threadName, Runnable task) {
     long suspendedTaskCostNanos = taskCostNanos;
     taskCostNanos = 0;
+    realTaskStartNanos = costListener == null ? NO_TASK : System.nanoTime();
     task.run();
-    long costNanos = taskCostNanos;
+    long realNanos = getRealTaskNanos();
+    realTaskStartNanos = NO_TASK;
+    if (costListener != null) {
+      costListener.accept(threadName, realNanos);
+    }
+    long costNanos = taskCostNanos + realNanos;
     taskCostNanos = suspendedTaskCostNanos;
     return costNanos;
   }

@@ -169,7 +169,7 @@ public final class SimulatedProcess implements NodeEnvironment {
 
   @Override
   public Scheduler createScheduler(String name) {
-    var thread = new SimulatedThread(events, this);
+    var thread = new SimulatedThread(events, this, name);
     threadsByName.put(name, thread);
     return thread;
   }

@@ -15,11 +15,13 @@ final class SimulatedThread implements Scheduler {
 
   private final EventQueue events;
   private final SimulatedProcess process;
+  private final String name;
   private final Deque<Runnable> tasks = new ArrayDeque<>();
   private boolean isActive;
   private long busyUntilNanos;
 
-  SimulatedThread(EventQueue events, SimulatedProcess process) {
+  SimulatedThread(EventQueue events, SimulatedProcess process, String name) {
+    this.name = name;
     this.events = events;
     this.process = process;
   }
@@ -86,7 +88,7 @@ final class SimulatedThread implements Scheduler {
       process.runAfterResume(this::runNextTask);
       return;
     }
-    long costNanos = process.getClock().measureCost(tasks.remove());
+    long costNanos = process.getClock().measureCost(name, tasks.remove());
     busyUntilNanos =
         events.getNowNanos()
             + (events.getTiming() == Timing.EXACT ? 0 : TASK_COST_NANOS)
