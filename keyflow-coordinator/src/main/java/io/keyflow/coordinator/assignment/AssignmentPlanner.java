@@ -92,20 +92,35 @@ public record AssignmentPlanner(
       List<WorkerDescriptor> workers,
       List<SplitId> splits,
       Map<String, Set<Long>> excludedReaders) {
-    return Succession.planSuccession(current, workers, splits)
-        .flatMap(
-            succession ->
-                plan(
-                    succession.inherited(),
-                    workers,
-                    splits,
-                    excludedReaders,
-                    Set.of(),
-                    balancer ->
-                        balancer.distributeShares(
-                            succession.remainingShares(), succession.successorCount())))
-        .filter(this::fitsCapacity)
+    return planSuccession(current, workers, splits, excludedReaders)
         .or(() -> planAssignment(workers, splits, excludedReaders));
+  }
+
+  /**
+   * Like {@link #planRestore}, but a lost key group goes to a surviving backup, which usually still
+   * has it at the durable checkpoint (M11).
+   *
+   * @return empty if a worker joins, or the backups' holders lack the capacity
+   */
+  public Optional<Assignment> planPartialRestore(
+      ReplicaIndex replicas,
+      List<WorkerDescriptor> workers,
+      List<SplitId> splits,
+      Map<String, Set<Long>> excludedReaders) {
+    return Promotions.promoteSurvivingBackups(replicas, current, workers)
+        .flatMap(
+            promoted ->
+                planSuccession(promoted, workers, splits, excludedReaders)
+                    .or(
+                        () ->
+                            plan(
+                                promoted,
+                                workers,
+                                splits,
+                                excludedReaders,
+                                Set.of(),
+                                KeyGroupBalancer::distributeKeyGroups)))
+        .filter(this::fitsCapacity);
   }
 
   /**
@@ -196,6 +211,26 @@ public record AssignmentPlanner(
       }
     }
     return true;
+  }
+
+  private Optional<Assignment> planSuccession(
+      Assignment initial,
+      List<WorkerDescriptor> workers,
+      List<SplitId> splits,
+      Map<String, Set<Long>> excludedReaders) {
+    return Succession.planSuccession(initial, workers, splits)
+        .flatMap(
+            succession ->
+                plan(
+                    succession.inherited(),
+                    workers,
+                    splits,
+                    excludedReaders,
+                    Set.of(),
+                    balancer ->
+                        balancer.distributeShares(
+                            succession.remainingShares(), succession.successorCount())))
+        .filter(this::fitsCapacity);
   }
 
   private boolean isAsBalanced(Assignment replaced, Assignment planned) {

@@ -1,5 +1,7 @@
 package io.keyflow.coordinator.assignment;
 
+import static java.util.Objects.requireNonNull;
+
 import io.keyflow.coordinator.metadata.ReplicaIndex;
 import io.keyflow.protocol.assignment.AssignmentUpdates;
 import io.keyflow.protocol.assignment.KeyGroupSets;
@@ -38,15 +40,12 @@ final class Promotions {
       }
     }
     List<KeyGroupRange> lostRanges = new ArrayList<>();
-    for (int start = 0, end = 1; start < keyGroupCount; start = end++) {
-      while (end < keyGroupCount && replicas.haveSameHolders(start, end)) {
-        end++;
-      }
-      BitSet owned = keyGroupsByWorker.get(replicas.getOwner(start));
+    for (KeyGroupRange range : replicas.splitByHolders(new KeyGroupRange(0, keyGroupCount))) {
+      BitSet owned = keyGroupsByWorker.get(replicas.getOwner(range.start()));
       if (owned == null) {
-        lostRanges.add(new KeyGroupRange(start, end));
+        lostRanges.add(range);
       } else {
-        owned.set(start, end);
+        owned.set(range.start(), range.end());
       }
     }
     for (KeyGroupRange range : lostRanges) {
@@ -71,6 +70,47 @@ final class Promotions {
       }
     }
     return Optional.of(promoted.build()).filter(replicas::canRestore);
+  }
+
+  /**
+   * Returns {@code current}, in which the workers outside {@code survivors} keep only the key
+   * groups that have lost all backups too. Empty if a survivor is new, or none has such a backup.
+   */
+  static Optional<Assignment> promoteSurvivingBackups(
+      ReplicaIndex replicas, Assignment current, List<WorkerDescriptor> survivors) {
+    Map<Long, WorkerAssignment> shares = AssignmentUpdates.indexByIncarnation(current);
+    Map<Long, BitSet> keyGroupsBySurvivor = new HashMap<>();
+    for (WorkerDescriptor survivor : survivors) {
+      WorkerAssignment share = shares.get(survivor.getIncarnation());
+      if (share == null) {
+        return Optional.empty();
+      }
+      keyGroupsBySurvivor.put(survivor.getIncarnation(), KeyGroupSets.decode(share.getKeyGroups()));
+    }
+    Map<Long, BitSet> keyGroupsByWorker = new HashMap<>(keyGroupsBySurvivor);
+    boolean hasPromotion = false;
+    for (WorkerAssignment share : current.getWorkersList()) {
+      if (keyGroupsBySurvivor.containsKey(share.getWorker().getIncarnation())) {
+        continue;
+      }
+      BitSet remaining = KeyGroupSets.decode(share.getKeyGroups());
+      keyGroupsByWorker.put(share.getWorker().getIncarnation(), remaining);
+      for (KeyGroupRange owned : KeyGroupSets.listRanges(share.getKeyGroups())) {
+        for (KeyGroupRange range : replicas.splitByHolders(owned)) {
+          if (divideRange(range, replicas.listBackups(range.start()), keyGroupsBySurvivor)) {
+            remaining.clear(range.start(), range.end());
+            hasPromotion = true;
+          }
+        }
+      }
+    }
+    Assignment.Builder promoted = current.toBuilder();
+    for (WorkerAssignment.Builder share : promoted.getWorkersBuilderList()) {
+      share.setKeyGroups(
+          KeyGroupSets.encode(
+              requireNonNull(keyGroupsByWorker.get(share.getWorker().getIncarnation()))));
+    }
+    return hasPromotion ? Optional.of(promoted.build()) : Optional.empty();
   }
 
   /**

@@ -65,7 +65,7 @@ record Succession(Assignment inherited, List<BitSet> remainingShares, int succes
                 .setKeyGroups(share.getKeyGroups())
                 .addAllSplits(
                     share.getSplitsList().stream().filter(knownSplits::contains).toList()));
-      } else {
+      } else if (share.getKeyGroups().getRunsCount() > 0) {
         remainingShares.add(KeyGroupSets.decode(share.getKeyGroups()));
       }
     }

@@ -132,7 +132,7 @@ final class AttemptLauncher {
     AssignmentPlanner planner = load.createPlanner(workers);
     Optional<Assignment> assignment =
         readsStore
-            ? planner.planRestore(input.workers(), input.splits(), input.excludedReaders())
+            ? createRestorePlan(planner, input)
             : planner.planAssignment(input.workers(), input.splits(), input.excludedReaders());
     Plan plan = new Plan(input, readsStore, assignment, context.getNowNanos());
     if (assignment.isPresent()) {
@@ -141,6 +141,21 @@ final class AttemptLauncher {
       infeasiblePlan = plan;
     }
     return assignment;
+  }
+
+  private Optional<Assignment> createRestorePlan(AssignmentPlanner planner, PlanInput input) {
+    // Without the checkpoint log, backups are too far ahead of the durable checkpoint to wait for
+    // it.
+    Optional<Assignment> partial =
+        context.getConfig().checkpoint().isLogEnabled()
+            ? planner.planPartialRestore(
+                new ReplicaIndex(context.getMetadata()),
+                input.workers(),
+                input.splits(),
+                input.excludedReaders())
+            : Optional.empty();
+    return partial.or(
+        () -> planner.planRestore(input.workers(), input.splits(), input.excludedReaders()));
   }
 
   /** Returns an assignment on some of {@code workers} that restores the replicated checkpoint. */

@@ -113,8 +113,19 @@ public final class ReplicaIndex {
     return backups;
   }
 
-  /** Returns whether two key groups have the same owner and the same backups. */
-  public boolean haveSameHolders(int first, int second) {
+  /** Returns the parts of {@code range} whose key groups have the same owner and backups. */
+  public List<KeyGroupRange> splitByHolders(KeyGroupRange range) {
+    List<KeyGroupRange> parts = new ArrayList<>();
+    for (int start = range.start(), end = start + 1; start < range.end(); start = end++) {
+      while (end < range.end() && haveSameHolders(start, end)) {
+        end++;
+      }
+      parts.add(new KeyGroupRange(start, end));
+    }
+    return parts;
+  }
+
+  private boolean haveSameHolders(int first, int second) {
     for (long[] table : backupTables) {
       if (table[first] != table[second]) {
         return false;

@@ -1,9 +1,9 @@
 package io.keyflow.testsupport.runtime;
 
-import org.jspecify.annotations.Nullable;
-import java.util.function.ObjLongConsumer;
 import io.keyflow.runtime.SynchronizedClock;
 import java.time.Duration;
+import java.util.function.ObjLongConsumer;
+import org.jspecify.annotations.Nullable;
 
 /** A process's clock, with its own origin, rate and wall clock offset. */
 public final class SimulatedClock extends SynchronizedClock {
@@ -62,7 +62,10 @@ public final class SimulatedClock extends SynchronizedClock {
   }
 
   private long getRunningNanos() {
-    return Math.max(events.getNowNanos(), stopEndNanos) - stoppedNanos + taskCostNanos + getRealTaskNanos();
+    return Math.max(events.getNowNanos(), stopEndNanos)
+        - stoppedNanos
+        + taskCostNanos
+        + getRealTaskNanos();
   }
 
   private long getRealTaskNanos() {
@@ -82,8 +85,8 @@ public final class SimulatedClock extends SynchronizedClock {
   }
 
   /**
-   * Makes each task take the real time that it runs, so that a run is no longer reproducible. {@code
-   * listener} receives its thread's name and that time in nanoseconds.
+   * Makes each task take the real time that it runs, so that a run is no longer reproducible.
+   * {@code listener} receives its thread's name and that time in nanoseconds.
    */
   public void chargeRealTime(ObjLongConsumer<String> listener) {
     costListener = listener;

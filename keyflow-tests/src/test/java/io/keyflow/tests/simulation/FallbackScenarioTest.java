@@ -2,13 +2,18 @@ package io.keyflow.tests.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.keyflow.coordinator.metadata.ReplicaIndex;
 import io.keyflow.coordinator.status.CheckpointKind;
 import io.keyflow.coordinator.status.WaitReason;
+import io.keyflow.routing.KeyGroups;
+import io.keyflow.tests.simulation.check.ReplicationCase;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -79,6 +84,33 @@ class FallbackScenarioTest extends SimulationScenario {
 
     assertThat(measureFallback()).isGreaterThanOrEqualTo(OUTAGE);
 
+    driver.verifyFinalState();
+  }
+
+  /** M11. The delays cover the interval between two durable checkpoints. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 250, 500, 750})
+  void readsOnlyTheKeyGroupsThatHaveLostBothCopiesFromTheStore(int delayMillis) {
+    startCluster(5, 1, Map.of());
+    cluster.getProducer().raiseRate();
+    events.runFor(Duration.ofMillis(2000 + delayMillis));
+    var replicas = new ReplicaIndex(cluster.getMetadata());
+    Set<Long> lost = Set.of(getWorker(0).getIncarnation(), getWorker(1).getIncarnation());
+    long survivingCount =
+        IntStream.range(0, KeyGroups.COUNT)
+            .filter(keyGroup -> lost.contains(replicas.getOwner(keyGroup)))
+            .filter(keyGroup -> !lost.containsAll(replicas.listBackups(keyGroup)))
+            .count();
+
+    getWorker(0).getProcess().loseMachine();
+    getWorker(1).getProcess().loseMachine();
+    driver.waitUntilServing(2);
+
+    assertThat(driver.getStatus().restoredCheckpointKind()).isEqualTo(CheckpointKind.DURABLE);
+    assertThat(
+            cluster.getReplicationChecker().getCaseCount(ReplicationCase.BACKUP_USED_IN_FALLBACK))
+        .isPositive()
+        .isEqualTo(survivingCount);
     driver.verifyFinalState();
   }
 

@@ -10,6 +10,7 @@ import io.keyflow.protocol.id.AttemptId;
 import io.keyflow.protocol.id.CheckpointId;
 import io.keyflow.runtime.transport.Connection;
 import io.keyflow.runtime.transport.ConnectionHandler;
+import io.keyflow.state.DetachedKeyGroup;
 import io.keyflow.worker.memory.BackupMemory;
 import io.keyflow.worker.task.TaggedOutput;
 import java.io.IOException;
@@ -48,30 +49,27 @@ final class BackupHolder {
   private final List<BackupSession> sessions = new ArrayList<>();
   private final CopyInheritances inheritances = new CopyInheritances();
 
-  /** As of {@link #restoreCheckpointId}, and in no session. */
-  private KeyGroupCopies restoredCopies;
+  private final RestoredCopies restored;
 
-  /** The stages of all sessions and of {@link #restoredCopies}. */
+  /** The stages of all sessions and of {@link #restored}. */
   private BackupStages job;
 
   /** An owner's session can name the next job before the leader's plan does. */
   private @Nullable BackupStages preparedJob;
-
-  private final Map<Long, List<OutputCopy>> restoredOutputsByOrigin = new HashMap<>();
 
   /** The size of each backup that this attempt has recently dropped for lack of memory. */
   private final Map<Long, Long> droppedBytesByOwner = new HashMap<>();
 
   private int checkCountSinceDrop;
   private AttemptId attempt = AttemptId.NONE;
-  private CheckpointId restoreCheckpointId = CheckpointId.NONE;
+  private boolean isLogEnabled;
   private CheckpointId replicatedCheckpointId = CheckpointId.NONE;
 
   BackupHolder(BackupStages job, BackupMemory memory) {
 
     this.memory = memory;
     this.job = job;
-    restoredCopies = new KeyGroupCopies(job.listLoaders());
+    restored = new RestoredCopies(job);
   }
 
   ConnectionHandler acceptOwner(Connection connection, BackupRequest request) {
@@ -93,24 +91,20 @@ final class BackupHolder {
     if (!newAttempt.isAfter(attempt)) {
       return;
     }
-    if (!checkpointId.equals(restoreCheckpointId)) {
-      freeRestoredCopies();
-    }
     attempt = newAttempt;
     droppedBytesByOwner.clear();
-    restoreCheckpointId = checkpointId;
     replicatedCheckpointId = checkpointId;
     connectionsByOwner.values().forEach(OwnerConnection::detachSession);
     inheritances.moveCopiesBefore(checkpointId);
     inheritances.clear();
-    for (BackupSession session : sessions) {
-      session
-          .restoreCheckpoint(checkpointId, restoredCopies)
-          .ifPresent(outputs -> setRestoredOutput(session.getOwner(), outputs));
-      session.close();
-    }
+    restored.selectCheckpoint(checkpointId, sessions);
     sessions.clear();
     measureBackups();
+  }
+
+  /** Without the checkpoint log, the durable checkpoint is too old for copies to wait for it. */
+  void setLogEnabled(boolean isEnabled) {
+    isLogEnabled = isEnabled;
   }
 
   void setPreparedJob(@Nullable BackupStages stages) {
@@ -122,7 +116,7 @@ final class BackupHolder {
     if (!attempt.isAfter(changingAttempt) && !job.equals(next)) {
       sessions.forEach(BackupSession::close); // A new attempt has already ended them all.
       sessions.clear();
-      restoredCopies = restoredCopies.moveToJob(job, next);
+      restored.moveToJob(job, next);
       job = next;
     }
     if (job.equals(preparedJob)) {
@@ -156,6 +150,7 @@ final class BackupHolder {
       changeJob(attempt, preparedJob);
     }
     BitSet keyGroups = KeyGroupSets.decode(start.getKeyGroups());
+    KeyGroupCopies restoredCopies = restored.prepareCopies(keyGroups);
     for (int stageIndex : start.getAddedStageIndexesList()) {
       restoredCopies.addEmptyCopies(stageIndex, keyGroups);
     }
@@ -167,7 +162,7 @@ final class BackupHolder {
     }
     var copies = new KeyGroupCopies(job.listLoaders());
     restoredCopies.moveCopies(keyGroupsByStage, copies);
-    var session = new BackupSession(owner, copies, restoreCheckpointId, keyGroupsByStage);
+    var session = new BackupSession(owner, copies, restored.getCheckpointId(), keyGroupsByStage);
     sessions.add(session);
     return session;
   }
@@ -183,16 +178,21 @@ final class BackupHolder {
   /** The output stays, because a further attempt from the same checkpoint adopts it again. */
   Optional<PromotedCopies> takeCopies(
       AttemptId takingAttempt, List<BitSet> keyGroupsByStage, List<Long> outputOrigins) {
-    if (!takingAttempt.equals(attempt)
-        || !restoredCopies.containsAll(keyGroupsByStage)
-        || !restoredOutputsByOrigin.keySet().containsAll(outputOrigins)) {
+    if (!takingAttempt.equals(attempt)) {
+      return Optional.empty();
+    }
+    var keyGroups = new BitSet();
+    for (BitSet stageKeyGroups : keyGroupsByStage) {
+      keyGroups.or(stageKeyGroups);
+    }
+    KeyGroupCopies restoredCopies = restored.prepareCopies(keyGroups);
+    Optional<List<OutputCopy>> outputCopies = restored.findOutputs(outputOrigins);
+    if (!restoredCopies.containsAll(keyGroupsByStage) || outputCopies.isEmpty()) {
       return Optional.empty();
     }
     long outputBytes = 0;
-    for (long origin : outputOrigins) {
-      for (OutputCopy output : requireNonNull(restoredOutputsByOrigin.get(origin))) {
-        outputBytes += output.getSizeBytes();
-      }
+    for (OutputCopy output : outputCopies.get()) {
+      outputBytes += output.getSizeBytes();
     }
     if (!memory.canAdoptOutput(outputBytes)) {
       LOG.warn(
@@ -201,35 +201,58 @@ final class BackupHolder {
       return Optional.empty();
     }
     List<TaggedOutput> outputs = new ArrayList<>();
-    for (long origin : outputOrigins) {
-      for (OutputCopy output : requireNonNull(restoredOutputsByOrigin.get(origin))) {
-        outputs.add(output.copyToHeap());
-      }
+    for (OutputCopy output : outputCopies.get()) {
+      outputs.add(output.copyToHeap());
     }
     return Optional.of(new PromotedCopies(restoredCopies.takeCopies(keyGroupsByStage), outputs));
   }
 
+  /**
+   * Returns, by stage, those of {@code keyGroups} that are held at the durable checkpoint that
+   * {@code takingAttempt} restores (M11). The others' memory is freed for what the store supplies.
+   */
+  List<List<DetachedKeyGroup>> takeDurableCopies(AttemptId takingAttempt, BitSet keyGroups) {
+    if (!takingAttempt.equals(attempt)) {
+      return List.of();
+    }
+    KeyGroupCopies restoredCopies = restored.prepareCopies(keyGroups);
+    List<List<DetachedKeyGroup>> taken =
+        restoredCopies.takeCopies(restoredCopies.repeatForStages(keyGroups));
+    restored.close();
+    return taken;
+  }
+
   void returnCopies(CheckpointId checkpointId, BackupStages stages, PromotedCopies copies) {
     if (checkpointId.equals(replicatedCheckpointId) && stages.equals(job)) {
-      restoredCopies.addCopies(copies.keyGroupsByStage());
+      restored.returnCopies(copies);
     } else {
       copies.close();
     }
   }
 
-  /** No attempt restores a lower checkpoint than {@code completedId} from a backup any more. */
+  /** From now on, an attempt restores {@code completedId}, {@code durableId} or a later one. */
   void advanceCopies(AttemptId reportedAttempt, CheckpointId completedId, CheckpointId durableId) {
     if (!reportedAttempt.equals(attempt)) {
       return;
     }
     sessions.forEach(session -> session.releaseOutput(durableId));
-    if (!completedId.isAfter(replicatedCheckpointId)) {
+    boolean hasCompleted = completedId.isAfter(replicatedCheckpointId);
+    if (hasCompleted) {
+      replicatedCheckpointId = completedId;
+      restored.close();
+    }
+    boolean defersBlocks =
+        !inheritances.moveCopiesBefore(completedId) && isLogEnabled && memory.canAcceptBackup(0);
+    for (BackupSession session : sessions) {
+      if (defersBlocks && !session.isEnded()) {
+        session.advanceToDurable(durableId, completedId);
+      } else {
+        session.advanceTo(completedId);
+      }
+    }
+    if (!hasCompleted) {
       return;
     }
-    replicatedCheckpointId = completedId;
-    freeRestoredCopies();
-    inheritances.moveCopiesBefore(completedId);
-    sessions.forEach(session -> session.advanceTo(completedId));
     List.copyOf(connectionsByOwner.values()).forEach(OwnerConnection::checkSession);
     for (BackupSession session : List.copyOf(sessions)) {
       if (session.isObsolete()) {
@@ -281,7 +304,7 @@ final class BackupHolder {
       measureBackups();
     }
     if (memory.isCritical()) {
-      freeRestoredCopies();
+      restored.close();
     }
   }
 
@@ -303,17 +326,5 @@ final class BackupHolder {
       requireNonNull(connectionsByOwner.get(session.getOwner())).close();
     }
     return sizeBytes;
-  }
-
-  /** Replaces an equal copy, which two sessions of one owner can both hold. */
-  private void setRestoredOutput(long origin, List<OutputCopy> outputs) {
-    restoredOutputsByOrigin.getOrDefault(origin, List.of()).forEach(OutputCopy::close);
-    restoredOutputsByOrigin.put(origin, outputs);
-  }
-
-  private void freeRestoredCopies() {
-    restoredCopies.close();
-    restoredOutputsByOrigin.values().forEach(outputs -> outputs.forEach(OutputCopy::close));
-    restoredOutputsByOrigin.clear();
   }
 }

@@ -11,6 +11,7 @@ import io.keyflow.runtime.NodeEnvironment;
 import io.keyflow.runtime.Scheduler;
 import io.keyflow.runtime.transport.Transport;
 import io.keyflow.state.CopyLoader;
+import io.keyflow.state.DetachedKeyGroup;
 import io.keyflow.worker.memory.BackupMemory;
 import io.keyflow.worker.task.BackupFeed;
 import java.time.Duration;
@@ -152,6 +153,12 @@ public final class BackupService implements Backups {
         () -> receiver.accept(holder.takeCopies(attempt, keyGroupsByStage, outputOrigins)));
   }
 
+  @Override
+  public void takeDurableCopies(
+      AttemptId attempt, BitSet keyGroups, Consumer<List<List<DetachedKeyGroup>>> receiver) {
+    scheduler.execute(() -> receiver.accept(holder.takeDurableCopies(attempt, keyGroups)));
+  }
+
   /** Takes back copies that were not adopted, because a further attempt may restore them (M5). */
   public void returnCopies(CheckpointId checkpointId, BackupStages stages, PromotedCopies copies) {
     scheduler.execute(() -> holder.returnCopies(checkpointId, stages, copies));
@@ -235,7 +242,12 @@ public final class BackupService implements Backups {
       loaders.addAll(preparedJob.listLoaders());
     }
     long checkpointId = releasedCheckpointId.value();
-    scheduler.execute(() -> loaders.forEach(loader -> loader.releaseDeltasUpTo(checkpointId)));
+    boolean isLogEnabled = !releasedCheckpointId.equals(CheckpointId.MAX);
+    scheduler.execute(
+        () -> {
+          loaders.forEach(loader -> loader.releaseDeltasUpTo(checkpointId));
+          holder.setLogEnabled(isLogEnabled);
+        });
   }
 
   public LogParts getLogParts() {

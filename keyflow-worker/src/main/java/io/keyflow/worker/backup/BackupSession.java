@@ -18,9 +18,9 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * What one owner has sent on one connection in one attempt: copies as of the latest completed
- * checkpoint, the later blocks, and unpublished output. A backup applies blocks only once their
- * checkpoint has completed, so a copy never needs to roll back.
+ * What one owner has sent on one connection in one attempt: copies as of a completed checkpoint,
+ * the later blocks, and unpublished output. A backup applies blocks only once their checkpoint has
+ * completed, so a copy never needs to roll back.
  *
  * <p>Thread ownership: the transfer thread.
  */
@@ -32,6 +32,11 @@ final class BackupSession {
    * largest set: a large seed outlasts its own barrier.
    */
   private static final long MAX_PENDING_BYTES = 256 << 20;
+
+  /** A promotion first applies the deferred blocks, which for this many takes about 25 ms. */
+  private static final long MAX_DEFERRED_BYTES = 8 << 20;
+
+  private static final int MAX_DEFERRED_CHECKPOINT_COUNT = 16;
 
   /** The parts of one checkpoint that the session holds. */
   private record Coverage(List<BitSet> keyGroupsByStage, boolean hasOutput) {}
@@ -72,7 +77,6 @@ final class BackupSession {
 
   /** Applies the blocks up to a completed checkpoint, and frees the copies that it lacks. */
   void advanceTo(CheckpointId checkpointId) {
-    coverageByCheckpoint.headMap(checkpointId.value(), false).clear();
     applyBlocksUpTo(checkpointId);
     Coverage coverage = coverageByCheckpoint.get(checkpointId.value());
     if (coverage != null) {
@@ -80,8 +84,33 @@ final class BackupSession {
     }
   }
 
+  /**
+   * Advances to {@code durableId}, so that a fallback can use the copies (M11), and further towards
+   * {@code completedId} only if too much would otherwise be left for a promotion to apply.
+   */
+  void advanceToDurable(CheckpointId durableId, CheckpointId completedId) {
+    CheckpointId targetId = durableId;
+    long deferredBytes = 0;
+    for (PendingBlocks blocks : pendingBlocks.reversed()) {
+      if (!blocks.getCheckpointId().isAfter(completedId)) {
+        deferredBytes += blocks.getSizeBytes();
+        if (deferredBytes > MAX_DEFERRED_BYTES) {
+          targetId = CheckpointId.max(targetId, blocks.getCheckpointId());
+        }
+      }
+    }
+    int deferredCount = 0;
+    for (long id : coverageByCheckpoint.headMap(completedId.value(), true).descendingKeySet()) {
+      if (++deferredCount > MAX_DEFERRED_CHECKPOINT_COUNT) {
+        targetId = CheckpointId.max(targetId, new CheckpointId(id));
+      }
+    }
+    advanceTo(targetId);
+  }
+
   /** Closes the session if a block is corrupt. */
   void applyBlocksUpTo(CheckpointId checkpointId) {
+    coverageByCheckpoint.headMap(checkpointId.value(), false).clear();
     try {
       applyBlocks(checkpointId);
     } catch (CorruptBlockException e) {
@@ -103,6 +132,23 @@ final class BackupSession {
       coverage.keyGroupsByStage().forEach(covered::and);
     }
     return covered;
+  }
+
+  boolean hasCheckpoint(CheckpointId checkpointId) {
+    return coverageByCheckpoint.containsKey(checkpointId.value());
+  }
+
+  /** Returns whether the session holds any of {@code keyGroups} at a barrier, in any stage. */
+  boolean holdsAny(CheckpointId checkpointId, BitSet keyGroups) {
+    Coverage coverage = coverageByCheckpoint.get(checkpointId.value());
+    if (coverage != null) {
+      for (BitSet covered : coverage.keyGroupsByStage()) {
+        if (covered.intersects(keyGroups)) {
+          return true;
+        }
+      }
+    }
+    return false;
   }
 
   /** Does a bounded step of the copies' compaction. */
@@ -134,7 +180,7 @@ final class BackupSession {
    */
   Optional<List<OutputCopy>> restoreCheckpoint(
       CheckpointId checkpointId, KeyGroupCopies destination) {
-    if (coverageByCheckpoint.containsKey(checkpointId.value())) {
+    if (hasCheckpoint(checkpointId)) {
       advanceTo(checkpointId);
     }
     Coverage coverage = coverageByCheckpoint.get(checkpointId.value());

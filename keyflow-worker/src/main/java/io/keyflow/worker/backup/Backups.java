@@ -4,6 +4,7 @@ import io.keyflow.protocol.control.BackupPlan;
 import io.keyflow.protocol.control.ReplicationAcknowledgement;
 import io.keyflow.protocol.id.AttemptId;
 import io.keyflow.protocol.id.CheckpointId;
+import io.keyflow.state.DetachedKeyGroup;
 import io.keyflow.worker.task.TaggedOutput;
 import java.util.BitSet;
 import java.util.List;
@@ -38,8 +39,15 @@ public interface Backups {
   void replicateCheckpoint(
       Checkpoint checkpoint, Consumer<List<ReplicationAcknowledgement.Backup>> receiver);
 
-  /** Advances the held copies to the later of two completed checkpoints (M5). Idempotent. */
+  /** Frees what the held copies need only for earlier checkpoints than these (M5). Idempotent. */
   void completeCheckpoints(AttemptId attempt, CheckpointId replicatedId, CheckpointId durableId);
+
+  /**
+   * Gives {@code receiver}, on another thread and by stage index, those of {@code keyGroups} that
+   * are held at the durable checkpoint that {@code attempt} restores (M11). Frees all other copies.
+   */
+  void takeDurableCopies(
+      AttemptId attempt, BitSet keyGroups, Consumer<List<List<DetachedKeyGroup>>> receiver);
 
   /** Frees the held copies' deltas up to a checkpoint, and keeps later ones (D2). Idempotent. */
   void releaseDeltasUpTo(CheckpointId checkpointId);

@@ -61,8 +61,12 @@ final class CopyInheritances {
     }
   }
 
-  /** Must precede any session's advance to {@code completedId}. */
-  void moveCopiesBefore(CheckpointId completedId) {
+  /**
+   * Must precede any session's advance to {@code completedId}. Returns whether copies have moved,
+   * after which the sessions can no longer stay at an earlier checkpoint.
+   */
+  boolean moveCopiesBefore(CheckpointId completedId) {
+    int previousCount = inheritances.size();
     for (Iterator<Inheritance> iterator = inheritances.iterator(); iterator.hasNext(); ) {
       Inheritance inheritance = iterator.next();
       if (inheritance.barrierId().isBefore(completedId)) {
@@ -70,6 +74,7 @@ final class CopyInheritances {
         iterator.remove();
       }
     }
+    return inheritances.size() < previousCount;
   }
 
   void clear() {

@@ -18,6 +18,7 @@ import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
@@ -26,8 +27,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Loads the key groups that the current attempt is missing from the checkpoint store, in parallel,
- * and hands them to the dataflow.
+ * Loads the key groups that the current attempt is missing, and hands them to the dataflow. Those
+ * of which this worker holds no backup (M11) come from the checkpoint store, in parallel.
  *
  * <p>Thread ownership: the control thread. Reads run on the blocking executor.
  *
@@ -58,6 +59,7 @@ public final class KeyGroupLoader {
   private CheckpointReference checkpoint = CheckpointReference.getDefaultInstance();
   private @Nullable CheckpointReader reader;
   private boolean isOpeningCheckpoint;
+  private boolean isAwaitingBackups;
   private AttemptId attempt = AttemptId.NONE;
   private BitSet owned = new BitSet();
   private BitSet expected = new BitSet();
@@ -108,6 +110,10 @@ public final class KeyGroupLoader {
     selectJob(dataflow.getJob());
     selectCheckpoint(restoreCheckpoint);
     setRestoringWorkerCount(memberCount);
+    isAwaitingBackups = !expected.isEmpty();
+    if (isAwaitingBackups) {
+      requestBackups();
+    }
     advanceLoading();
   }
 
@@ -187,6 +193,36 @@ public final class KeyGroupLoader {
     }
   }
 
+  private void requestBackups() {
+    AttemptId requestingAttempt = attempt;
+    dataflow
+        .getBackups()
+        .takeDurableCopies(
+            attempt,
+            (BitSet) expected.clone(),
+            copies -> scheduler.execute(() -> addBackups(requestingAttempt, copies)));
+  }
+
+  private void addBackups(AttemptId requestingAttempt, List<List<DetachedKeyGroup>> copiesByStage) {
+    if (!isAwaitingBackups || !requestingAttempt.equals(attempt)) {
+      copiesByStage.forEach(this::freeKeyGroups);
+      return;
+    }
+    isAwaitingBackups = false;
+    int copyCount = 0;
+    for (int stageIndex = 0; stageIndex < copiesByStage.size(); stageIndex++) {
+      freeKeyGroups(stages.get(stageIndex).addCopies(copiesByStage.get(stageIndex)));
+      copyCount = Math.max(copyCount, copiesByStage.get(stageIndex).size());
+    }
+    if (copyCount > 0) {
+      environment
+          .getEventLog()
+          .recordEvent(
+              "backups_restored", Map.of("attempt", attempt.value(), "key_group_count", copyCount));
+    }
+    advanceLoading();
+  }
+
   private void advanceLoading() {
     releaseKeyGroups();
     if (isLoaded(expected) && !hasRequiredKeyGroups()) {
@@ -196,7 +232,7 @@ public final class KeyGroupLoader {
     } else if (!isRetryScheduled) {
       if (reader == null || !reader.coversKeyGroups(collectNeededKeyGroups())) {
         openCheckpoint();
-      } else {
+      } else if (!isAwaitingBackups) {
         startBatches(reader);
       }
     }

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.keyflow.checkpoint.CheckpointObjectWriter;
 import io.keyflow.state.DetachedKeyGroup;
+import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
@@ -54,6 +55,20 @@ final class StageLoad {
       held.put(state.getKeyGroup(), state);
       loaded.set(state.getKeyGroup());
     }
+  }
+
+  /** Holds {@code copies}, and returns those that are already loaded or loading. */
+  List<DetachedKeyGroup> addCopies(List<DetachedKeyGroup> copies) {
+    List<DetachedKeyGroup> duplicates = new ArrayList<>();
+    for (DetachedKeyGroup copy : copies) {
+      if (loading.get(copy.getKeyGroup()) || loaded.get(copy.getKeyGroup())) {
+        duplicates.add(copy);
+      } else {
+        held.put(copy.getKeyGroup(), copy);
+        loaded.set(copy.getKeyGroup());
+      }
+    }
+    return duplicates;
   }
 
   List<DetachedKeyGroup> takeAll() {

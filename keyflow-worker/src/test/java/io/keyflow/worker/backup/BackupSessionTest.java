@@ -15,6 +15,8 @@ import java.util.List;
 import java.util.Random;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class BackupSessionTest {
   private static final int BLOCK_BYTES = 200_000;
@@ -76,7 +78,43 @@ class BackupSessionTest {
     assertThatThrownBy(() -> sendBlocks(4, 1)).hasMessageContaining("wait for a checkpoint");
   }
 
-  private void sendBlocks(long checkpointId, int sizeMib) throws IOException {
+  /** M11. */
+  @Test
+  void staysAtTheDurableCheckpointUntilItIsSixteenCheckpointsBehind() throws IOException {
+    for (int checkpointId = 1; checkpointId <= 17; checkpointId++) {
+      sendEnd(checkpointId);
+      session.advanceToDurable(new CheckpointId(1), new CheckpointId(checkpointId));
+    }
+    assertThat(session.hasCheckpoint(CheckpointId.INITIAL)).isFalse();
+    assertThat(session.hasCheckpoint(new CheckpointId(1))).isTrue();
+
+    sendEnd(18);
+    session.advanceToDurable(new CheckpointId(1), new CheckpointId(18));
+
+    assertThat(session.hasCheckpoint(new CheckpointId(1))).isFalse();
+    assertThat(session.hasCheckpoint(new CheckpointId(2))).isTrue();
+  }
+
+  /** M11. The blocks never arrive, so none is applied. */
+  @ParameterizedTest
+  @CsvSource({"8, true", "9, false"})
+  void staysAtTheDurableCheckpointOnlyIfAPromotionHasLittleToApply(int sizeMib, boolean stays)
+      throws IOException {
+    sendBlocksHeader(1, sizeMib);
+
+    session.advanceToDurable(CheckpointId.INITIAL, new CheckpointId(1));
+
+    assertThat(session.hasCheckpoint(CheckpointId.INITIAL)).isEqualTo(stays);
+  }
+
+  private void sendEnd(long checkpointId) throws IOException {
+    session.addItem(
+        OwnerItem.newBuilder()
+            .setCheckpointEnd(CheckpointEnd.newBuilder().setCheckpointId(checkpointId))
+            .build());
+  }
+
+  private void sendBlocksHeader(long checkpointId, int sizeMib) throws IOException {
     session.addItem(
         OwnerItem.newBuilder()
             .setBlocksHeader(
@@ -85,6 +123,10 @@ class BackupSessionTest {
                     .addKeyGroups(0)
                     .addSizesBytes(sizeMib << 20))
             .build());
+  }
+
+  private void sendBlocks(long checkpointId, int sizeMib) throws IOException {
+    sendBlocksHeader(checkpointId, sizeMib);
     OwnerItem content =
         OwnerItem.newBuilder().setContent(ByteString.copyFrom(new byte[1 << 20])).build();
     for (int count = 0; count < sizeMib; count++) {

@@ -37,6 +37,7 @@ import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -201,6 +202,12 @@ final class FakeDataflow implements Dataflow, JobStages {
   @Override
   public Backups getBackups() {
     return new Backups() {
+      @Override
+      public void takeDurableCopies(
+          AttemptId attempt, BitSet keyGroups, Consumer<List<List<DetachedKeyGroup>>> receiver) {
+        receiver.accept(List.of());
+      }
+
       @Override
       public void releaseDeltasUpTo(CheckpointId checkpointId) {}
 

@@ -28,6 +28,8 @@ public enum ReplicationCase {
   FALLBACK_WITHOUT_OWNER_AND_BACKUP,
   /** A promoted key group is lost again before it has a new backup. */
   FALLBACK_BEFORE_NEW_BACKUP,
+  /** A worker takes a lost key group at the durable checkpoint from its backup (M11). */
+  BACKUP_USED_IN_FALLBACK,
   FALLBACK_FOR_MISSING_COPY,
   DURABLE_IN_LATER_ATTEMPT,
   /** A durable checkpoint has output from before and after a change of ownership. */

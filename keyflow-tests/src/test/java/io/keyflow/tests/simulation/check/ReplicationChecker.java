@@ -80,6 +80,10 @@ public final class ReplicationChecker {
 
   /** A member of the latest attempt must have what the log says that it holds. */
   public void checkWorkerEvent(String worker, String type, Map<String, ?> fields) {
+    if (type.equals("backups_restored")) {
+      long keyGroupCount = (Integer) fields.get("key_group_count");
+      caseCounts.merge(ReplicationCase.BACKUP_USED_IN_FALLBACK, keyGroupCount, Long::sum);
+    }
     if (type.equals("backup_interrupted")) {
       protection.recordInterruption(worker);
     }
