@@ -105,8 +105,7 @@ public final class WorkerNode implements AutoCloseable {
                             security,
                             warmUp.getBackend(),
                             warmUp::getKeySamples)));
-    // A worker that got key groups before it has its tables would hold up the job's input.
-    job.graph().tables().forEach(table -> table.getFirstLoad().join());
+
     controller.joinCluster(queryServer::notifyStatusChanged);
     StateMemory.setResidentRatio(settings.worker().residentMemoryRatio());
     environment.getBlockingExecutor().execute(() -> warmUpRecovery(job));

@@ -113,7 +113,8 @@ public final class WorkerSession {
   public boolean canRunJob(JobDescriptor job) {
     return job.hasCode()
         ? getJobStatus(job).getState() == JobStatus.State.STATE_READY
-        : jobFingerprint.equals(job.getFingerprint());
+        : jobFingerprint.equals(job.getFingerprint())
+            && getJobStatus(job).getFingerprint().isEmpty();
   }
 
   /** Returns how far the worker has prepared a deployed job. */

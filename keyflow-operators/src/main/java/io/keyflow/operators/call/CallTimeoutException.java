@@ -4,6 +4,9 @@ import java.time.Duration;
 
 /** A call of the job's code exceeded its timeout. The stack trace is that of the call. */
 public final class CallTimeoutException extends RuntimeException {
+  /** The start of each message. */
+  public static final String DESCRIPTION = "The call did not return within worker.function-timeout";
+
   private static final long serialVersionUID = 1;
 
   private final boolean isAbandoned;
@@ -11,8 +14,11 @@ public final class CallTimeoutException extends RuntimeException {
   public CallTimeoutException(
       Duration timeout, StackTraceElement[] stackTrace, boolean isAbandoned) {
     super(
-        "The call did not return within worker.function-timeout (%d ms)%s"
-            .formatted(timeout.toMillis(), stackTrace.length == 0 ? "" : ", at " + stackTrace[0]));
+        "%s (%d ms)%s"
+            .formatted(
+                DESCRIPTION,
+                timeout.toMillis(),
+                stackTrace.length == 0 ? "" : ", at " + stackTrace[0]));
     setStackTrace(stackTrace);
     this.isAbandoned = isAbandoned;
   }

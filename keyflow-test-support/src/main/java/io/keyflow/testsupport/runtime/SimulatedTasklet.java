@@ -31,6 +31,10 @@ public final class SimulatedTasklet implements Tasklet.Handle {
     return stepCount;
   }
 
+  public boolean isStopped() {
+    return isStopped;
+  }
+
   public void setPaused(boolean paused) {
     isPaused = paused;
     wakeUp();

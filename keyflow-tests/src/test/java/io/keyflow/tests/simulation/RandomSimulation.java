@@ -1,5 +1,6 @@
 package io.keyflow.tests.simulation;
 
+import io.keyflow.tests.simulation.check.DeploymentChecker;
 import io.keyflow.tests.simulation.check.ReplicationCase;
 import io.keyflow.tests.simulation.check.TimeChecker;
 import io.keyflow.tests.simulation.cluster.ClusterDriver;
@@ -26,6 +27,9 @@ import java.util.random.RandomGenerator;
  * @param workerCount 0 to let the seed choose a small cluster
  */
 public record RandomSimulation(long seed, int workerCount) {
+  /** From this seed on, an operator also deploys changed jobs. */
+  public static final int FIRST_DEPLOYMENT_SEED = 1_000_000_000;
+
   private static final Duration FAULT_PERIOD = Duration.ofSeconds(10);
 
   /** What one or several runs have exercised. */
@@ -43,9 +47,10 @@ public record RandomSimulation(long seed, int workerCount) {
       long eventCount,
       long simulatedSeconds,
       Map<ReplicationCase, Long> replicationCounts,
-      Map<TimeChecker.Case, Long> timeCounts) {
+      Map<TimeChecker.Case, Long> timeCounts,
+      Map<DeploymentChecker.Case, Long> deploymentCounts) {
     static final Coverage NONE =
-        new Coverage(0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, Map.of(), Map.of());
+        new Coverage(0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, Map.of(), Map.of(), Map.of());
 
     Coverage add(Coverage other) {
       return new Coverage(
@@ -62,7 +67,8 @@ public record RandomSimulation(long seed, int workerCount) {
           eventCount + other.eventCount,
           simulatedSeconds + other.simulatedSeconds,
           addCounts(replicationCounts, other.replicationCounts),
-          addCounts(timeCounts, other.timeCounts));
+          addCounts(timeCounts, other.timeCounts),
+          addCounts(deploymentCounts, other.deploymentCounts));
     }
 
     private static <K> Map<K, Long> addCounts(Map<K, Long> left, Map<K, Long> right) {
@@ -86,9 +92,13 @@ public record RandomSimulation(long seed, int workerCount) {
       if (seed % 11 > 8) {
         schedule.startMemberChanges();
       }
+      if (seed >= FIRST_DEPLOYMENT_SEED) {
+        schedule.startDeployments();
+      }
       int faultCount = schedule.runFaults(FAULT_PERIOD);
       events.scheduleRepeatedly(
           () -> Duration.ofSeconds(5), new SimulatedOperator(cluster)::retryTimedOutEvents);
+      driver.waitUntil(() -> "the deployment to end", () -> !schedule.isDeploying());
       driver.verifyFinalState();
       new SimulatedMemberOperator(cluster).waitUntilChangeEnds();
       return new Coverage(
@@ -105,7 +115,8 @@ public record RandomSimulation(long seed, int workerCount) {
           events.getEventCount(),
           TimeUnit.NANOSECONDS.toSeconds(events.getNowNanos()),
           cluster.getReplicationChecker().getCaseCounts(),
-          cluster.getTimeChecker().getCaseCounts());
+          cluster.getTimeChecker().getCaseCounts(),
+          cluster.getDeploymentChecker().getCaseCounts());
     } catch (RuntimeException | AssertionError e) {
       throw new AssertionError(
           "Seed %d (worker count argument %d) failed: %s"

@@ -2,6 +2,7 @@ package io.keyflow.tests.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.keyflow.tests.simulation.check.DeploymentChecker;
 import io.keyflow.tests.simulation.check.ReplicationCase;
 import io.keyflow.tests.simulation.check.TimeChecker;
 import java.util.ArrayList;
@@ -39,6 +40,29 @@ class RandomSimulationTest {
       assertThat(coverage.timeCounts().getOrDefault(timeCase, 0L))
           .as(timeCase.name())
           .isGreaterThan(SEED_COUNT / 2);
+    }
+  }
+
+  @Test
+  @Tag("long")
+  void keepsEveryInvariantAcrossDeployments() {
+    int seedCount = 300;
+    Queue<String> failures = new ConcurrentLinkedQueue<>();
+
+    RandomSimulation.Coverage coverage =
+        SimulationMain.runSeeds(
+            RandomSimulation.FIRST_DEPLOYMENT_SEED,
+            seedCount,
+            0,
+            failure -> failures.add(failure.getMessage()));
+
+    assertThat(failures).isEmpty();
+    assertThat(coverage.deploymentCounts().get(DeploymentChecker.Case.DEPLOYMENT))
+        .isGreaterThan(2L * seedCount);
+    for (DeploymentChecker.Case reached : DeploymentChecker.Case.values()) {
+      assertThat(coverage.deploymentCounts().getOrDefault(reached, 0L))
+          .as(reached.name())
+          .isGreaterThan(seedCount / 30);
     }
   }
 

@@ -22,6 +22,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -76,6 +77,7 @@ final class JobController {
   private final ControlContext context;
   private final JobLoader loader;
   private final StandbyWarmUp warmUp;
+  private final CompletableFuture<?> configuredTableLoad;
   private JobPlan plan = JobPlan.getDefaultInstance();
   private String runningFingerprint;
   private ByteString runningSchema;
@@ -89,6 +91,10 @@ final class JobController {
     WorkerJob job = context.dataflow().getJob().getCode();
     runningFingerprint = job.fingerprint();
     runningSchema = ByteString.copyFrom(JobSchema.of(job.graph()).toBytes());
+    configuredTableLoad = job.getFirstTableLoad();
+    if (!configuredTableLoad.isDone()) {
+      var _ = configuredTableLoad.thenRunAsync(this::advanceJobs, context.scheduler());
+    }
   }
 
   void applyPlan(JobPlan newPlan) {
@@ -122,6 +128,12 @@ final class JobController {
   }
 
   void addReport(WorkerReport.Builder report) {
+    if (lacksConfiguredTables()) {
+      report
+          .addJobsBuilder()
+          .setFingerprint(runningFingerprint)
+          .setState(JobStatus.State.STATE_PREPARING);
+    }
     for (JobDescriptor job : List.of(plan.getJob(), plan.getCandidate())) {
       if (job.hasCode()) {
         JobStatus.Builder status = report.addJobsBuilder().setFingerprint(job.getFingerprint());
@@ -161,8 +173,14 @@ final class JobController {
       context.dataflow().changeStandbyJob(progress.attempt);
       advanceJobs();
     }
-    warmUp.setBlocked(needsPlannedJob());
+    warmUp.setBlocked(needsPlannedJob() || lacksConfiguredTables());
     context.reports().requestReport();
+  }
+
+  /** A worker that got key groups before it has its tables would hold up the job's input (K9). */
+  private boolean lacksConfiguredTables() {
+    return !configuredTableLoad.isDone()
+        && runningFingerprint.equals(context.settings().jobFingerprint());
   }
 
   /** Before the first deployment, the log can name a job that only other workers have. */

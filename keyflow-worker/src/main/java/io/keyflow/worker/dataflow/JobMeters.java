@@ -7,41 +7,53 @@ import io.keyflow.api.metrics.JobMetric;
 import io.keyflow.worker.task.keyed.KeyedTask;
 import io.micrometer.core.instrument.FunctionCounter;
 import io.micrometer.core.instrument.Gauge;
+import io.micrometer.core.instrument.Meter;
 import io.micrometer.core.instrument.MeterRegistry;
+import java.util.ArrayList;
 import java.util.List;
 
-/** Exports the job's own metrics, and this worker's rate and watermark of each stage. */
+/**
+ * Exports the job's own metrics, this worker's rate and watermark of each stage, and its tables.
+ */
 final class JobMeters {
   private JobMeters() {}
 
-  static void registerMeters(MeterRegistry registry, JobGraph graph, Tasks tasks) {
+  /**
+   * Returns the meters. Those of the previous job, which can have the same names, must be removed.
+   */
+  static List<Meter> registerMeters(MeterRegistry registry, JobGraph graph, Tasks tasks) {
+    List<Meter> meters = new ArrayList<>(tasks.getTables().registerMeters(registry));
     for (JobMetric metric : graph.metrics()) {
-      switch (metric) {
-        case JobCounter _ ->
-            FunctionCounter.builder("keyflow.job.counter", metric, JobMetric::getValue)
-                .description("A counter of the job")
-                .tag("name", metric.getName())
-                .register(registry);
-        case JobGauge _ ->
-            Gauge.builder("keyflow.job.gauge", metric, JobMetric::getValue)
-                .description("A gauge of the job")
-                .tag("name", metric.getName())
-                .register(registry);
-      }
+      meters.add(
+          switch (metric) {
+            case JobCounter _ ->
+                FunctionCounter.builder("keyflow.job.counter", metric, JobMetric::getValue)
+                    .description("A counter of the job")
+                    .tag("name", metric.getName())
+                    .register(registry);
+            case JobGauge _ ->
+                Gauge.builder("keyflow.job.gauge", metric, JobMetric::getValue)
+                    .description("A gauge of the job")
+                    .tag("name", metric.getName())
+                    .register(registry);
+          });
     }
     for (List<KeyedTask<?>> stage : tasks.stages()) {
       String name = stage.getFirst().getDefinition().stage().name();
-      FunctionCounter.builder("keyflow.stage.events", stage, JobMeters::countEvents)
-          .description("Events that the stage has processed, replays included")
-          .tag("stage", name)
-          .register(registry);
+      meters.add(
+          FunctionCounter.builder("keyflow.stage.events", stage, JobMeters::countEvents)
+              .description("Events that the stage has processed, replays included")
+              .tag("stage", name)
+              .register(registry));
       if (stage.getFirst().getDefinition().eventTime().isDeclared()) {
-        Gauge.builder("keyflow.stage.watermark.seconds", stage, JobMeters::getWatermarkSeconds)
-            .description("The stage's event time since the epoch")
-            .tag("stage", name)
-            .register(registry);
+        meters.add(
+            Gauge.builder("keyflow.stage.watermark.seconds", stage, JobMeters::getWatermarkSeconds)
+                .description("The stage's event time since the epoch")
+                .tag("stage", name)
+                .register(registry));
       }
     }
+    return meters;
   }
 
   private static double countEvents(List<KeyedTask<?>> stage) {

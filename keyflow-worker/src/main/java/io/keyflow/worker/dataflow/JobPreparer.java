@@ -10,6 +10,7 @@ import io.keyflow.protocol.id.AttemptId;
 import io.keyflow.protocol.id.CheckpointId;
 import io.keyflow.protocol.id.OwnershipEpoch;
 import io.keyflow.protocol.manifest.InputPosition;
+import io.keyflow.protocol.manifest.RetryProgress;
 import io.keyflow.protocol.manifest.SplitPosition;
 import io.keyflow.routing.KeyGroups;
 import io.keyflow.runtime.Clock;
@@ -93,7 +94,7 @@ final class JobPreparer implements JobPreparation {
   }
 
   private void awaitTables() {
-    if (!job.getCode().graph().tables().stream().allMatch(table -> table.getFirstLoad().isDone())) {
+    if (!job.getCode().getFirstTableLoad().isDone()) {
       error =
           tasks.getTables().listWaitConditions().stream()
               .map(WaitCondition::getMessage)
@@ -228,13 +229,22 @@ final class JobPreparer implements JobPreparation {
         Assignment.newBuilder().addWorkers(share).build(),
         CheckpointId.NONE,
         InputPosition.newBuilder()
-            .addAllSplits(plan.warmUpSplits().stream().map(JobPreparer::clearFailures).toList())
+            .addAllSplits(plan.warmUpSplits().stream().map(this::createWarmUpPosition).toList())
             .build(),
         0);
   }
 
-  /** The failures of the running job say nothing about the prepared one. */
-  private static SplitPosition clearFailures(SplitPosition position) {
-    return position.toBuilder().clearHeldRecords().clearRetryProgress().build();
+  /**
+   * The running job's failures are omitted. A record that fails is rejected, so that it blocks
+   * none.
+   */
+  private SplitPosition createWarmUpPosition(SplitPosition position) {
+    return position.toBuilder()
+        .clearHeldRecords()
+        .setRetryProgress(
+            RetryProgress.newBuilder()
+                .setJobFingerprint(job.getCode().fingerprint())
+                .setRejectionEndOffset(Long.MAX_VALUE))
+        .build();
   }
 }

@@ -15,7 +15,10 @@ import io.keyflow.worker.task.JobEnvironment;
 import io.keyflow.worker.task.MailboxTask;
 import io.keyflow.worker.task.SourceConfig;
 import io.keyflow.worker.task.WorkerJob;
+import io.keyflow.worker.task.keyed.KeyedTask;
 import io.keyflow.worker.task.resubmit.ResubmissionTask;
+import io.keyflow.worker.task.source.SourceTask;
+import io.micrometer.core.instrument.Meter;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -51,6 +54,7 @@ final class JobRuntime implements JobStages {
   private final Tasks tasks;
   private final ResubmissionTask resubmissionTask;
   private final BackupStages backupStages;
+  private List<Meter> meters = List.of();
 
   /**
    * Starts the tasks. They can later take over the state of {@code predecessor}, if there is one.
@@ -121,13 +125,13 @@ final class JobRuntime implements JobStages {
   }
 
   void exportMeters() {
-    resources.environment.exportMeters();
-    environment.exportMeters();
+    meters = JobMeters.registerMeters(node.getMeterRegistry(), getCode().graph(), tasks);
   }
 
   /**
-   * Stops {@code predecessor}, and gives its state to the stages that continue it. {@code
-   * onTakenOver} then runs on {@code controlExecutor}, before any later report of a keyed task.
+   * Ends the work of {@code predecessor}, and gives its state to the stages that continue it.
+   * {@code onTakenOver} then runs on {@code controlExecutor}, before any later report of a keyed
+   * task.
    */
   void replaceJob(JobRuntime predecessor, Executor controlExecutor, Runnable onTakenOver) {
     var remainingCount = new AtomicInteger(1);
@@ -152,12 +156,14 @@ final class JobRuntime implements JobStages {
       }
     }
     countTask.run();
-    predecessor.stopTasks(MailboxTask::stopAfterCommands);
-    exportMeters();
+    predecessor.tasks.listSourceTasks().forEach(SourceTask::stopAttempt);
+    // The tasks that were taken over have stopped before this command.
+    predecessor.tasks.listKeyedTasks().forEach(KeyedTask::stopAttempt);
   }
 
   /** Ends each task with {@code stopper}, and unloads the job once all have ended. */
   void stopTasks(Consumer<MailboxTask> stopper) {
+    meters.forEach(node.getMeterRegistry()::remove);
     stopper.accept(resubmissionTask);
     tasks.listSourceTasks().forEach(stopper);
     tasks.listKeyedTasks().forEach(stopper);

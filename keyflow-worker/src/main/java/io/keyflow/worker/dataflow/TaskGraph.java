@@ -34,7 +34,10 @@ import io.keyflow.worker.task.keyed.KeyedTask;
 import io.keyflow.worker.task.resubmit.ResubmissionTask;
 import io.keyflow.worker.task.source.SourceTask;
 import java.time.Duration;
+import java.util.ArrayDeque;
 import java.util.List;
+import java.util.Objects;
+import java.util.Queue;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -47,6 +50,12 @@ import org.jspecify.annotations.Nullable;
  */
 public final class TaskGraph implements Dataflow {
 
+  /**
+   * Closing readers and exchanging meters must not compete with the replay that queries wait for.
+   */
+  private static final Duration UNLOAD_DELAY = Duration.ofMillis(500);
+
+  private final Queue<JobRuntime> deposedJobs = new ArrayDeque<>();
   private final DataflowSettings settings;
 
   private final Scheduler controlExecutor;
@@ -141,7 +150,10 @@ public final class TaskGraph implements Dataflow {
             : AssignmentUpdates.indexByIncarnation(plan.assignment()).keySet(),
         plan.replicatedRestore().getBackupsList(),
         isMember
-            ? plan.jobChange().addedStages().stream().map(job::findStageIndex).toList()
+            ? plan.jobChange().addedStages().stream()
+                .map(job::findStageIndex)
+                .filter(index -> index >= 0)
+                .toList()
             : List.of());
     if (isMember) {
       DataflowAttempt attempt = createAttempt(plan);
@@ -385,6 +397,8 @@ public final class TaskGraph implements Dataflow {
     exchange.skipEpoch(OwnershipEpoch.MAX);
     backups.close();
     discardPreparedJob();
+    deposedJobs.forEach(deposed -> deposed.stopTasks(MailboxTask::stopThread));
+    deposedJobs.clear();
     job.stopTasks(MailboxTask::stopThread);
   }
 
@@ -392,6 +406,8 @@ public final class TaskGraph implements Dataflow {
     JobRuntime next = requireNonNull(preparer, "No job is prepared").finishPreparation();
     preparer = null;
     next.replaceJob(job, controlExecutor, () -> listener.onJobChanged(next));
+    deposedJobs.add(job);
+    controlExecutor.schedule(UNLOAD_DELAY, this::unloadDeposedJob);
     job = next;
     tasks = next.getTasks();
     resubmissionTask = next.getResubmissionTask();
@@ -401,6 +417,14 @@ public final class TaskGraph implements Dataflow {
     queueLimiter.setTasks(tasks);
     monitor.setJob(next);
     barriers = new BarrierInjector(exchange, tasks, resubmissionTask);
+  }
+
+  private void unloadDeposedJob() {
+    JobRuntime deposed = deposedJobs.poll();
+    if (deposed != null) {
+      deposed.stopTasks(MailboxTask::stopAfterCommands);
+      Objects.requireNonNullElse(deposedJobs.peek(), job).exportMeters();
+    }
   }
 
   private DataflowAttempt createAttempt(DataflowPlan plan) {

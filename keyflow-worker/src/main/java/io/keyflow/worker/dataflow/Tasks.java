@@ -86,7 +86,7 @@ record Tasks(List<List<SourceTask<?>>> sources, List<List<KeyedTask<?>>> stages)
               settings.keyedTaskCount(),
               () -> new KeyedTask<>(definition)));
     }
-    JobMeters.registerMeters(environment.getMeterRegistry(), graph, tasks);
+
     return tasks;
   }
 

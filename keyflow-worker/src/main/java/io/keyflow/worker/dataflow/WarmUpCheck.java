@@ -7,6 +7,7 @@ import io.keyflow.protocol.control.WaitCondition;
 import io.keyflow.worker.task.HeldEventHandler;
 import io.keyflow.worker.task.OutputQuota;
 import io.keyflow.worker.task.keyed.KeyedTask;
+import io.keyflow.worker.task.source.SourceStatus;
 import io.keyflow.worker.task.source.SourceTask;
 import java.util.List;
 import java.util.Optional;
@@ -17,7 +18,7 @@ import java.util.stream.Stream;
 /**
  * Decides whether the failures of a warm-up are those of the job or of some events (J2). The state
  * is empty and the input can have bad records, so a job fails only if a call hangs, a class cannot
- * be linked, a source cannot be read, or a source or a stage fails for all of its input.
+ * be linked, a source cannot be read, or a source or a stage fails for nearly all of its input.
  */
 final class WarmUpCheck {
   /** Fewer keys or records can all be bad input. */
@@ -25,10 +26,12 @@ final class WarmUpCheck {
 
   private static final int MIN_FAILED_RECORD_COUNT = 10;
 
+  /** Some records have been read and not processed yet. */
+  private static final double MAX_FAILED_RECORD_SHARE = 0.9;
+
   /** A held event has its cause as text. */
-  private static final List<String> DEFECT_NAMES =
+  private static final List<String> LINKAGE_ERROR_NAMES =
       Stream.of(
-              CallTimeoutException.class,
               AbstractMethodError.class,
               ExceptionInInitializerError.class,
               IllegalAccessError.class,
@@ -51,53 +54,22 @@ final class WarmUpCheck {
 
   private WarmUpCheck() {}
 
-  /** Returns why the job must not run, if it must not. */
+  /**
+   * Returns why the job must not run, if it must not, once each task has ended its present call.
+   */
   static CompletableFuture<Optional<String>> checkCalls(Tasks tasks, OutputQuota output) {
     CompletableFuture<Optional<String>> result =
-        CompletableFuture.completedFuture(findInputFailure(tasks.listSourceTasks(), output));
+        CompletableFuture.completedFuture(Optional.empty());
     for (List<SourceTask<?>> source : tasks.sources()) {
-      String subject = "Source '%s'".formatted(source.getFirst().getDefinition().node().name());
-      long recordCount = countRecords(source);
-      result =
-          addCheck(
-              result,
-              source,
-              failed ->
-                  findFailure(
-                      subject,
-                      failed,
-                      sumHeldCounts(failed) >= Math.max(MIN_FAILED_RECORD_COUNT, recordCount)));
+      result = addCheck(result, source, failed -> checkSource(source, failed));
     }
     for (List<KeyedTask<?>> stage : tasks.stages()) {
-      String subject = "Stage '%s'".formatted(stage.getFirst().getDefinition().stage().name());
       // Counted before the failures, which therefore include those of all these records.
       long recordCount =
           stage.stream().mapToLong(task -> task.getStatistics().getRecordCount()).sum();
-      result =
-          addCheck(
-              result,
-              stage,
-              failed ->
-                  findFailure(
-                      subject,
-                      failed,
-                      failed.size() >= MIN_FAILED_KEY_COUNT
-                          && sumHeldCounts(failed) >= recordCount));
+      result = addCheck(result, stage, failed -> checkStage(stage, recordCount, failed));
     }
-    return result;
-  }
-
-  private static Optional<String> findInputFailure(
-      List<SourceTask<?>> sources, OutputQuota output) {
-    long recordCount = countRecords(sources);
-    if (output.getTotalRejectedRecordCount() >= Math.max(MIN_FAILED_RECORD_COUNT, recordCount)) {
-      return Optional.of("The job has rejected all of %d recent records.".formatted(recordCount));
-    }
-    return sources.stream()
-        .flatMap(task -> task.getStatus().getWaitCondition(false).stream())
-        .filter(condition -> condition.getKind() == WaitCondition.Kind.KIND_SOURCE_UNAVAILABLE)
-        .map(WaitCondition::getMessage)
-        .findFirst();
+    return result.thenApply(failure -> failure.or(() -> checkRejections(tasks, output)));
   }
 
   private static CompletableFuture<Optional<String>> addCheck(
@@ -116,17 +88,63 @@ final class WarmUpCheck {
         failed, (earlier, events) -> earlier.or(() -> check.apply(events)));
   }
 
-  private static Optional<String> findFailure(
-      String subject, List<HeldEvent> failed, boolean hasFailedForAll) {
-    if (hasFailedForAll) {
-      return Optional.of(
-          "%s fails for all recent input: %s".formatted(subject, failed.getFirst().getCause()));
-    }
-    return failed.stream()
-        .map(HeldEvent::getCause)
-        .filter(cause -> DEFECT_NAMES.stream().anyMatch(cause::contains))
+  /** {@code blocking} has failed, and has not been retried and rejected yet. */
+  private static Optional<String> checkSource(
+      List<SourceTask<?>> source, List<HeldEvent> blocking) {
+    List<SourceStatus> statuses = source.stream().map(SourceTask::getStatus).toList();
+    long failureCount = statuses.stream().mapToLong(SourceStatus::getFailureCount).sum();
+    List<String> causes =
+        Stream.concat(
+                statuses.stream().flatMap(status -> status.listFailureCauses().stream()),
+                blocking.stream().map(HeldEvent::getCause))
+            .toList();
+    return describeFailure(
+            "Source '%s'".formatted(source.getFirst().getDefinition().node().name()),
+            causes,
+            isMostOfTheInput(failureCount, countRecords(source) - sumHeldCounts(blocking)))
+        .or(
+            () ->
+                statuses.stream()
+                    .flatMap(status -> status.getWaitCondition(false).stream())
+                    .filter(
+                        condition ->
+                            condition.getKind() == WaitCondition.Kind.KIND_SOURCE_UNAVAILABLE)
+                    .map(WaitCondition::getMessage)
+                    .findFirst());
+  }
+
+  private static Optional<String> checkStage(
+      List<KeyedTask<?>> stage, long recordCount, List<HeldEvent> held) {
+    return describeFailure(
+        "Stage '%s'".formatted(stage.getFirst().getDefinition().stage().name()),
+        held.stream().map(HeldEvent::getCause).toList(),
+        held.size() >= MIN_FAILED_KEY_COUNT && sumHeldCounts(held) >= recordCount);
+  }
+
+  /** A decoder that expects another format rejects records without a failure. */
+  private static Optional<String> checkRejections(Tasks tasks, OutputQuota output) {
+    long rejectedCount = output.getTotalRejectedRecordCount();
+    long recordCount = countRecords(tasks.listSourceTasks());
+    return isMostOfTheInput(rejectedCount, recordCount)
+        ? Optional.of(
+            "The job has rejected %d of %d recent records.".formatted(rejectedCount, recordCount))
+        : Optional.empty();
+  }
+
+  private static boolean isMostOfTheInput(long failedCount, long recordCount) {
+    return failedCount >= Math.max(MIN_FAILED_RECORD_COUNT, MAX_FAILED_RECORD_SHARE * recordCount);
+  }
+
+  private static Optional<String> describeFailure(
+      String subject, List<String> causes, boolean failsForItsInput) {
+    return causes.stream()
+        .filter(
+            cause ->
+                failsForItsInput
+                    || cause.contains(CallTimeoutException.DESCRIPTION)
+                    || LINKAGE_ERROR_NAMES.stream().anyMatch(cause::contains))
         .findFirst()
-        .map(cause -> "%s fails: %s".formatted(subject, cause));
+        .map(cause -> "%s fails for recent input: %s".formatted(subject, cause));
   }
 
   private static long countRecords(List<SourceTask<?>> sources) {

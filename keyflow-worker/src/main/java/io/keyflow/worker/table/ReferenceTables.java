@@ -14,6 +14,8 @@ import io.keyflow.runtime.NodeEnvironment;
 import io.keyflow.worker.shuffle.RecordBatch;
 import io.keyflow.worker.shuffle.TableSynchronizer;
 import io.keyflow.worker.task.SourceConfig;
+import io.micrometer.core.instrument.Meter;
+import io.micrometer.core.instrument.MeterRegistry;
 import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -199,6 +201,11 @@ public final class ReferenceTables implements TableSynchronizer {
   public void superviseThreads(
       NodeEnvironment environment, Duration interval, Duration callTimeout) {
     loaders.forEach(loader -> loader.superviseThread(environment, interval, callTimeout));
+  }
+
+  /** Returns the meters, which the caller removes with the job. */
+  public List<Meter> registerMeters(MeterRegistry registry) {
+    return loaders.stream().flatMap(loader -> loader.registerMeters(registry).stream()).toList();
   }
 
   public void stopThreads() {

@@ -19,6 +19,7 @@ import io.keyflow.runtime.Tasklet;
 import io.keyflow.worker.task.SourceConfig;
 import io.keyflow.worker.task.source.AttributedRecordHandler;
 import io.micrometer.core.instrument.Gauge;
+import io.micrometer.core.instrument.Meter;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.io.IOException;
 import java.time.Duration;
@@ -158,19 +159,26 @@ final class TableLoader<V> implements AttributedRecordHandler {
   }
 
   void startThread(NodeEnvironment environment) {
-    MeterRegistry registry = environment.getMeterRegistry();
-    registerGauge(registry, "bytes", "Estimated heap size of the table", TableRows::getSizeBytes);
-    registerGauge(
-        registry,
-        "invalid.records",
-        "Invalid records since the table was loaded",
-        TableRows::getInvalidRecordCount);
-    registerGauge(
-        registry,
-        "lag.seconds",
-        "Time since the table was confirmed to be current",
-        _ -> readUpToNanos == NEVER ? Double.NaN : (clock.getElapsedNanos() - readUpToNanos) / 1e9);
     startTasklet(environment);
+  }
+
+  List<Meter> registerMeters(MeterRegistry registry) {
+    return List.of(
+        registerGauge(
+            registry, "bytes", "Estimated heap size of the table", TableRows::getSizeBytes),
+        registerGauge(
+            registry,
+            "invalid.records",
+            "Invalid records since the table was loaded",
+            TableRows::getInvalidRecordCount),
+        registerGauge(
+            registry,
+            "lag.seconds",
+            "Time since the table was confirmed to be current",
+            _ ->
+                readUpToNanos == NEVER
+                    ? Double.NaN
+                    : (clock.getElapsedNanos() - readUpToNanos) / 1e9));
   }
 
   synchronized void stopThread() {
@@ -550,12 +558,12 @@ final class TableLoader<V> implements AttributedRecordHandler {
     }
   }
 
-  private void registerGauge(
+  private Meter registerGauge(
       MeterRegistry registry,
       String name,
       String description,
       ToDoubleFunction<TableRows<V>> value) {
-    Gauge.builder(
+    return Gauge.builder(
             "keyflow.table." + name,
             () -> {
               TableRows<V> copy = rows;

@@ -8,7 +8,6 @@ import io.keyflow.runtime.events.EventLog;
 import io.keyflow.runtime.transport.DatagramTransport;
 import io.keyflow.runtime.transport.Transport;
 import io.micrometer.core.instrument.MeterRegistry;
-import io.micrometer.core.instrument.composite.CompositeMeterRegistry;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -17,7 +16,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The node's environment for the code of one job. Its tasklets and blocking calls have the job's
- * context class loader, and its meters are exported only while the job runs. Thread-safe.
+ * context class loader. Thread-safe.
  */
 public final class JobEnvironment implements NodeEnvironment {
   /** While the job is throttled, a step is followed by this multiple of its duration. */
@@ -28,7 +27,6 @@ public final class JobEnvironment implements NodeEnvironment {
 
   private final NodeEnvironment node;
   private final ClassLoader classLoader;
-  private final CompositeMeterRegistry meters = new CompositeMeterRegistry();
 
   /** The running tasklets and blocking calls, and one more until {@link #close}. */
   private final AtomicInteger userCount = new AtomicInteger(1);
@@ -46,21 +44,11 @@ public final class JobEnvironment implements NodeEnvironment {
     isThrottled = throttled;
   }
 
-  /** The previous job's meters, which can have the same names, must have been removed. */
-  public void exportMeters() {
-    meters.add(node.getMeterRegistry());
-  }
-
   /**
-   * Removes the exported meters. The result completes once all tasklets have been stopped and have
-   * ended, and all blocking calls have returned.
+   * The result completes once all tasklets have been stopped and have ended, and all blocking calls
+   * have returned.
    */
   public CompletableFuture<@Nullable Void> close() {
-    MeterRegistry exported = node.getMeterRegistry();
-    if (!meters.getRegistries().isEmpty()) {
-      meters.remove(exported);
-      meters.getMeters().forEach(meter -> exported.removeByPreFilterId(meter.getId()));
-    }
     removeUser();
     return termination;
   }
@@ -81,7 +69,7 @@ public final class JobEnvironment implements NodeEnvironment {
 
   @Override
   public MeterRegistry getMeterRegistry() {
-    return meters;
+    return node.getMeterRegistry();
   }
 
   @Override

@@ -2,7 +2,9 @@ package io.keyflow.worker.task;
 
 import io.keyflow.api.connector.Source;
 import io.keyflow.api.graph.JobGraph;
+import io.keyflow.api.graph.TableNode;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 
 /**
  * A loaded job, bound to its connectors.
@@ -17,6 +19,12 @@ public record WorkerJob(
     Map<String, Source> sources,
     ClassLoader classLoader,
     Runnable unloader) {
+  /** Returns a result that completes once every reference table has been loaded. */
+  public CompletableFuture<?> getFirstTableLoad() {
+    return CompletableFuture.allOf(
+        graph.tables().stream().map(TableNode::getFirstLoad).toArray(CompletableFuture<?>[]::new));
+  }
+
   /** Creates a job whose classes are on the class path. */
   public WorkerJob(JobGraph graph, String fingerprint, Map<String, Source> sources) {
     this(graph, fingerprint, sources, ClassLoader.getSystemClassLoader(), () -> {});

@@ -16,6 +16,7 @@ import io.keyflow.protocol.metadata.CompletedCheckpoint;
 import io.keyflow.protocol.metadata.Handoff;
 import io.keyflow.protocol.metadata.ReplicatedCheckpoint;
 import io.keyflow.protocol.metadata.RetainedWorker;
+import io.keyflow.tests.simulation.workload.AuditStage;
 import io.keyflow.tests.simulation.workload.InputProducer;
 import io.keyflow.testsupport.runtime.EventQueue;
 import java.io.IOException;
@@ -48,10 +49,14 @@ public final class CheckpointChecker {
   private ClusterMetadata committed = ClusterMetadata.getDefaultInstance();
 
   public CheckpointChecker(
-      EventQueue events, CheckpointStore store, InputProducer producer, TimeChecker timeChecker) {
+      EventQueue events,
+      CheckpointStore store,
+      InputProducer producer,
+      TimeChecker timeChecker,
+      DeploymentChecker deployments) {
     this.events = events;
     this.timeChecker = timeChecker;
-    this.contentChecker = new CheckpointContentChecker(events, store, producer);
+    this.contentChecker = new CheckpointContentChecker(events, store, producer, deployments);
   }
 
   public int getCompletedCount() {
@@ -73,7 +78,8 @@ public final class CheckpointChecker {
   /** Compares the savepoint in {@code location} with the input, without the cluster's store. */
   public void checkSavepoint(CheckpointStore location, long checkpointId) {
     var _ =
-        new CheckpointContentChecker(events, location, contentChecker.producer())
+        new CheckpointContentChecker(
+                events, location, contentChecker.producer(), contentChecker.deployments())
             .checkContent(Savepoints.MANIFEST_NAME, checkpointId);
     savepointCount++;
   }
@@ -244,6 +250,7 @@ public final class CheckpointChecker {
               && previous.getSourceTimeMillis() == Long.MIN_VALUE;
       events.checkInvariant(
           isInitial
+              || previous.getStage().equals(AuditStage.NAME) // Deployments remove it.
               || watermarks.stream()
                   .anyMatch(
                       next ->

@@ -15,6 +15,7 @@ import io.keyflow.protocol.manifest.Manifest;
 import io.keyflow.protocol.manifest.SplitPosition;
 import io.keyflow.routing.KeyGroupRange;
 import io.keyflow.state.DetachedKeyGroup;
+import io.keyflow.tests.simulation.workload.AuditStage;
 import io.keyflow.tests.simulation.workload.CountingJob;
 import io.keyflow.tests.simulation.workload.InputEvent;
 import io.keyflow.tests.simulation.workload.InputProducer;
@@ -36,7 +37,11 @@ import tools.jackson.databind.json.JsonMapper;
  * Reads a checkpoint from the store and compares it with the input below its offsets (P1, P3, B2,
  * K3, K6).
  */
-record CheckpointContentChecker(EventQueue events, CheckpointStore store, InputProducer producer) {
+record CheckpointContentChecker(
+    EventQueue events,
+    CheckpointStore store,
+    InputProducer producer,
+    DeploymentChecker deployments) {
   /** A checkpoint that has passed the comparison. */
   record Result(Manifest manifest, CheckpointContent content, List<JsonNode> timeoutEntries) {}
 
@@ -71,6 +76,10 @@ record CheckpointContentChecker(EventQueue events, CheckpointStore store, InputP
         if (stage.name().equals(TimeoutStages.TIMEOUT_STAGE)
             || stage.name().equals(TimeoutStages.LOG_STAGE)) {
           timeoutEntries.addAll(readEntries(reader, stage));
+          continue;
+        }
+        if (stage.name().equals(AuditStage.NAME)) {
+          deployments.checkAuditState(checkpointId, readEntries(reader, stage), offsets);
           continue;
         }
         int upstreamCount = heldEvents.size();

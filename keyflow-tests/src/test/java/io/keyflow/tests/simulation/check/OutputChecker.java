@@ -20,12 +20,18 @@ public final class OutputChecker {
   private final EventQueue events;
   private final SimulatedSink sink;
   private final LongPredicate isDurable;
+  private final DeploymentChecker deployments;
   private final Set<InputEvent> publishedEvents = new HashSet<>();
   private final Set<KeyOrdinal> publishedOrdinals = new HashSet<>();
   private final Map<String, Long> lastOrdinalsByKey = new HashMap<>();
 
   /** {@code isDurable} tests a checkpoint ID against the committed log. */
-  public OutputChecker(EventQueue events, SimulatedSink sink, LongPredicate isDurable) {
+  public OutputChecker(
+      EventQueue events,
+      SimulatedSink sink,
+      LongPredicate isDurable,
+      DeploymentChecker deployments) {
+    this.deployments = deployments;
     this.events = events;
     this.sink = sink;
     this.isDurable = isDurable;
@@ -38,6 +44,7 @@ public final class OutputChecker {
 
   private void checkPublication(String value, long checkpointId) {
     OutputEvent output = OutputEvent.parseJson(value);
+    deployments.checkOutput(output);
     String key = output.event().key();
     events.checkInvariant(
         isDurable.test(checkpointId),

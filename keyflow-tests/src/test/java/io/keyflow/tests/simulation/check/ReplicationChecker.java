@@ -202,7 +202,7 @@ public final class ReplicationChecker {
     boolean isRestorable =
         replicatedId >= Math.max(1, durableId)
             && !isStruck
-            && next.getJob().equals(committed.getJob())
+            && (next.getJob().equals(committed.getJob()) || next.getJob().hasCode())
             && copies.canRestore(getMembers(next), durableId);
     long restoredId = attempt.getReplicatedCheckpointId();
     isPromoting = restoredId > 0 && copies.hasLostOwner(getMembers(next));

@@ -95,5 +95,8 @@ public record ClusterDriver(SimulatedCluster cluster) {
                 .formatted(
                     expectedOutput.size(), expectedRejectedCount, output.size(), rejected.size()),
         () -> output.equals(expectedOutput) && rejected.size() == expectedRejectedCount);
+    waitUntil(
+        () -> "the output of the audit stage",
+        cluster.getDeploymentChecker()::isAuditOutputComplete);
   }
 }

@@ -6,6 +6,7 @@ import io.keyflow.protocol.metadata.ClusterMetadata;
 import io.keyflow.runtime.events.EventLog;
 import io.keyflow.tests.simulation.check.AnswerChecker;
 import io.keyflow.tests.simulation.check.CheckpointChecker;
+import io.keyflow.tests.simulation.check.DeploymentChecker;
 import io.keyflow.tests.simulation.check.OutputChecker;
 import io.keyflow.tests.simulation.check.ReplicationChecker;
 import io.keyflow.tests.simulation.check.TimeChecker;
@@ -44,7 +45,9 @@ public final class SimulatedCluster implements AutoCloseable {
   private final SimulatedSource source;
   private final SimulatedSink sink;
   private final SimulatedSink deadLetterSink;
+  private final SimulatedSink auditSink;
   private final InputProducer producer;
+  private final DeploymentChecker deploymentChecker;
   private final CheckpointChecker checkpointChecker;
   private final TimeChecker timeChecker;
   private final AnswerChecker answerChecker;
@@ -81,10 +84,14 @@ public final class SimulatedCluster implements AutoCloseable {
         new InputProducer(
             events, source, spec.job(), spec.getKeyGroupCount(), 2 * spec.getKeyGroupCount());
     timeChecker = new TimeChecker(events, producer, sections.source().maxTimerDelay());
+    auditSink = new SimulatedSink(events);
+    deploymentChecker = new DeploymentChecker(events, producer, auditSink);
     checkpointChecker =
-        new CheckpointChecker(events, store.createFaultFreeView(), producer, timeChecker);
+        new CheckpointChecker(
+            events, store.createFaultFreeView(), producer, timeChecker, deploymentChecker);
     answerChecker = new AnswerChecker(events, producer, sections.source());
-    outputChecker = new OutputChecker(events, sink, checkpointChecker::isDurable);
+    outputChecker =
+        new OutputChecker(events, sink, checkpointChecker::isDurable, deploymentChecker);
     replicationChecker = new ReplicationChecker(events, sections.checkpoint().backupCount());
     store.setDeletionListener(checkpointChecker::checkDeletion);
     consensus.getCommittedState().addListener(this::checkCommit);
@@ -147,6 +154,14 @@ public final class SimulatedCluster implements AutoCloseable {
 
   public SimulatedSink getDeadLetterSink() {
     return deadLetterSink;
+  }
+
+  SimulatedSink getAuditSink() {
+    return auditSink;
+  }
+
+  public DeploymentChecker getDeploymentChecker() {
+    return deploymentChecker;
   }
 
   public InputProducer getProducer() {
@@ -386,6 +401,7 @@ public final class SimulatedCluster implements AutoCloseable {
               ? metadata.getHandoff().getCause()
               : metadata.getAttempt().getCause();
     }
+    deploymentChecker.checkCommit(metadata);
     checkpointChecker.checkCommit(metadata);
     replicationChecker.checkCommit(metadata);
     answerChecker.recordCommit(metadata, checkpointChecker.getLatestContent());

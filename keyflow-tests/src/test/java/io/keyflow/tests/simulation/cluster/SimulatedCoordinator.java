@@ -4,10 +4,13 @@ import io.keyflow.api.JobBuilder;
 import io.keyflow.api.connector.Sink;
 import io.keyflow.api.connector.Source;
 import io.keyflow.api.graph.JobGraph;
+import io.keyflow.checkpoint.JobJars;
 import io.keyflow.checkpoint.OutputRecords;
 import io.keyflow.coordinator.Coordinator;
+import io.keyflow.coordinator.config.ConnectorUris;
 import io.keyflow.coordinator.config.CoordinatorConfig;
 import io.keyflow.coordinator.config.JobDeployment;
+import io.keyflow.coordinator.config.JobLoader;
 import io.keyflow.coordinator.config.LoadedJobs;
 import io.keyflow.coordinator.config.SinkBindings;
 import io.keyflow.coordinator.health.DependencyProbes;
@@ -17,12 +20,18 @@ import io.keyflow.coordinator.output.OutputPublisher;
 import io.keyflow.coordinator.output.RefusedOutput;
 import io.keyflow.coordinator.warmup.LeaderWarmUp;
 import io.keyflow.protocol.NodeAddress;
+import io.keyflow.protocol.manifest.JobCode;
+import io.keyflow.protocol.manifest.JobDescriptor;
 import io.keyflow.protocol.ownership.ClusterLocation;
 import io.keyflow.server.RegistryBackend;
+import io.keyflow.tests.simulation.workload.AuditStage;
 import io.keyflow.tests.simulation.workload.CountingJob;
+import io.keyflow.tests.simulation.workload.JobRevision;
 import io.keyflow.testsupport.connector.SimulatedStore;
 import io.keyflow.testsupport.runtime.FaultPeriod;
 import io.keyflow.testsupport.runtime.SimulatedProcess;
+import java.io.IOException;
+import java.io.OutputStream;
 import java.util.Map;
 import java.util.Optional;
 
@@ -45,7 +54,7 @@ public final class SimulatedCoordinator {
     this.process = process;
 
     JobGraph graph =
-        JobBuilder.buildGraph(new CountingJob(cluster.getSpec().job(), () -> {}, () -> {}));
+        JobBuilder.buildGraph(new CountingJob(cluster.getSpec().job(), JobRevision.CONFIGURED));
     MetadataStateMachine stateMachine = new MetadataStateMachine();
     SimulatedConsensus.Member log = cluster.getConsensus().new Member(process, stateMachine);
     int controlPort =
@@ -61,7 +70,23 @@ public final class SimulatedCoordinator {
             cluster.getSink().createNodeView(sinkOutage),
             OutputRecords.REJECTED_SINK,
             cluster.getDeadLetterSink().createNodeView(sinkOutage));
-    SinkBindings bindings = SinkBindings.bindConnectors(sinks);
+    JobCode code =
+        JobCode.newBuilder()
+            .putAllSourceUris(ConnectorUris.bindSources(graph, Map.of(), Map.of()))
+            .putAllSinkUris(ConnectorUris.bindSinks(graph, Map.of(), Map.of()))
+            .build();
+    var bindings =
+        new SinkBindings(
+            Map.of(),
+            Map.of(
+                CountingJob.SINK,
+                ConnectorUris.KAFKA_PREFIX + CountingJob.SINK,
+                OutputRecords.REJECTED_SINK,
+                OutputRecords.REJECTED_SINK),
+            uri ->
+                uri.endsWith(AuditStage.NAME)
+                    ? cluster.getAuditSink().createNodeView(sinkOutage)
+                    : sinks.get(uri.replace(ConnectorUris.KAFKA_PREFIX, "")));
     var config =
         new CoordinatorConfig(
             process.getHost(),
@@ -74,6 +99,7 @@ public final class SimulatedCoordinator {
         new JobDeployment(
             graph,
             cluster.getJobFingerprint(),
+            code,
             sources,
             bindings,
             store,
@@ -82,12 +108,15 @@ public final class SimulatedCoordinator {
                     sections.cluster().coordinators().stream().map(Object::toString).toList())
                 .setStore("simulated")
                 .build());
+    var jobs =
+        new LoadedJobs(
+            deployment, new SimulatedJobLoader(cluster, sources.get(CountingJob.SOURCE)));
     warmUp = new LeaderWarmUp(config, process, deployment, stateMachine::getMetadata);
     coordinator =
         new Coordinator(
             config,
             process,
-            new LoadedJobs(deployment),
+            jobs,
             stateMachine,
             log,
             log,
@@ -143,5 +172,28 @@ public final class SimulatedCoordinator {
 
   SimulatedQueryServer getQueryServer() {
     return queryServer;
+  }
+
+  private final class SimulatedJobLoader implements JobLoader {
+    private final SimulatedCluster cluster;
+    private final Source source;
+
+    SimulatedJobLoader(SimulatedCluster cluster, Source source) {
+      this.cluster = cluster;
+      this.source = source;
+    }
+
+    @Override
+    public LoadedGraph loadGraph(JobDescriptor job) throws IOException {
+      JobJars.readJar(store, job.getCode(), OutputStream.nullOutputStream());
+      return new LoadedGraph(
+          JobBuilder.buildGraph(new CountingJob(cluster.getSpec().job(), JobRevision.of(job))),
+          () -> {});
+    }
+
+    @Override
+    public Source createSource(String uri) {
+      return source;
+    }
   }
 }

@@ -4,18 +4,23 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.keyflow.api.JobBuilder;
 import io.keyflow.api.graph.JobGraph;
+import io.keyflow.checkpoint.JobJars;
 import io.keyflow.operators.view.KeyHeldException;
 import io.keyflow.protocol.NodeAddress;
+import io.keyflow.protocol.manifest.JobDescriptor;
 import io.keyflow.query.backend.BackendReader;
 import io.keyflow.query.backend.ReadResult;
 import io.keyflow.query.backend.WitnessedLease;
 import io.keyflow.routing.Endpoint;
 import io.keyflow.routing.KeyGroups;
+import io.keyflow.runtime.config.ConfigException;
 import io.keyflow.runtime.config.NodeConfig;
 import io.keyflow.runtime.config.Settings;
 import io.keyflow.tests.simulation.check.AnswerChecker;
 import io.keyflow.tests.simulation.workload.CountingJob;
 import io.keyflow.tests.simulation.workload.InputEvent;
+import io.keyflow.tests.simulation.workload.JobRevision;
+import io.keyflow.tests.simulation.workload.JobRevision.Defect;
 import io.keyflow.tests.simulation.workload.Totals;
 import io.keyflow.testsupport.connector.SimulatedStore;
 import io.keyflow.testsupport.runtime.EventQueue;
@@ -25,7 +30,10 @@ import io.keyflow.worker.Worker;
 import io.keyflow.worker.WorkerSettings;
 import io.keyflow.worker.control.WorkerController;
 import io.keyflow.worker.task.WorkerJob;
+import java.io.IOException;
+import java.io.OutputStream;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -52,6 +60,9 @@ public final class SimulatedWorker {
   private final BackendReader probeReader;
   private final SimulatedQueryServer queryServer;
   private Duration recordCost = RECORD_COST;
+  private final List<FaultPeriod> defectHangs = new ArrayList<>();
+  private int loadedJobCount;
+  private int lastViewRevision;
   private boolean isProbing;
   private long clockStopEndMillis;
   private long clockStopNanos = -1;
@@ -92,14 +103,6 @@ public final class SimulatedWorker {
                 getName(),
                 "port",
                 Integer.toString(SimulatedCluster.NODE_PORT)));
-    JobGraph graph =
-        JobBuilder.buildGraph(
-            new CountingJob(
-                cluster.getSpec().job(),
-                event -> cluster.getProducer().getSourceFaults().injectFaults(event),
-                this::injectEventFaults,
-                this::injectViewFaults,
-                cluster.getEvents()::getWallMillis));
     controller =
         Worker.start(
             process,
@@ -111,13 +114,8 @@ public final class SimulatedWorker {
                 sections.worker(),
                 sections.shuffle(),
                 sections.source()),
-            new WorkerJob(
-                graph,
-                cluster.getJobFingerprint(),
-                Map.of(CountingJob.SOURCE, cluster.getSource().createNodeView(sourceOutage))),
-            _ -> {
-              throw new AssertionError("No job is deployed");
-            },
+            createJob(JobRevision.CONFIGURED, cluster.getJobFingerprint()),
+            this::loadJob,
             store,
             incarnation,
             this::isProvablyDead);
@@ -239,6 +237,16 @@ public final class SimulatedWorker {
     return clockStopNanos >= (lease == null ? 0 : lease.term().get().requestNanos());
   }
 
+  /** Returns the number of jobs that have been loaded and not unloaded. */
+  public int getLoadedJobCount() {
+    return loadedJobCount;
+  }
+
+  /** Lets the calls of jobs with a defect return. */
+  public void endDefectHangs() {
+    defectHangs.forEach(FaultPeriod::deactivate);
+  }
+
   public boolean isServing() {
     return process.isRunning() && controller.getQueryBackend().isReady();
   }
@@ -273,6 +281,7 @@ public final class SimulatedWorker {
   /** Frees the worker's off-heap memory after the run. */
   void releaseMemory() {
     List.of(taskHang, queryHang).forEach(FaultPeriod::deactivate);
+    endDefectHangs();
     process.loseMachine();
     controller.requestStop();
     process.drainThreads();
@@ -285,9 +294,11 @@ public final class SimulatedWorker {
     byte[] keyBytes = key.getBytes(UTF_8);
     ReadResult result = new ReadResult();
     AnswerChecker.ReadStart start = cluster.getAnswerChecker().startRead(incarnation, view, key);
+    List<String> viewNames = controller.getQueryBackend().getViewNames();
+    reader.selectViews(viewNames);
     try {
       if (!reader.read(
-              cluster.getSpec().job().getStageNames().indexOf(view),
+              viewNames.indexOf(view),
               KeyGroups.getKeyGroup(keyBytes),
               keyBytes,
               keyBytes.length,
@@ -300,6 +311,9 @@ public final class SimulatedWorker {
         cluster.getAnswerChecker().checkHeldKey(view, key);
       }
       return Optional.empty();
+    }
+    if (result.isPresent()) {
+      cluster.getDeploymentChecker().checkAnswer(result.getAttempt(), lastViewRevision);
     }
     if (mayAnswerAfterDeposal(attemptAtSend)
         && result.getAttempt() >= attemptAtSend
@@ -335,6 +349,59 @@ public final class SimulatedWorker {
   private boolean mayAnswerAfterDeposal(long attemptAtSend) {
     return hasClockStoppedDuringLease()
         && attemptAtSend < cluster.getAnswerChecker().getActivatedAttemptNumber();
+  }
+
+  private WorkerJob loadJob(JobDescriptor job) throws IOException {
+    JobJars.readJar(store, job.getCode(), OutputStream.nullOutputStream());
+    JobRevision revision = JobRevision.of(job);
+    if (revision.defect() == Defect.WORKER_CANNOT_LOAD) {
+      throw new ConfigException("Injected fault: the job cannot be loaded");
+    }
+    return createJob(revision, job.getFingerprint());
+  }
+
+  private WorkerJob createJob(JobRevision revision, String fingerprint) {
+    Defect defect = revision.defect();
+    JobGraph graph =
+        JobBuilder.buildGraph(
+            new CountingJob(
+                cluster.getSpec().job(),
+                revision,
+                event -> {
+                  injectDefect(defect, Defect.SOURCE_FUNCTION_THROWS, Defect.SOURCE_FUNCTION_HANGS);
+                  cluster.getProducer().getSourceFaults().injectFaults(event);
+                },
+                (stage, event) -> {
+                  injectDefect(defect, Defect.FUNCTION_THROWS, Defect.FUNCTION_HANGS);
+                  if (defect == Defect.FUNCTION_LACKS_CLASS && event.offset() % 3 == 0) {
+                    throw new NoClassDefFoundError("Injected fault");
+                  }
+                  injectEventFaults(stage, event);
+                },
+                () -> {
+                  injectDefect(defect, Defect.VIEW_THROWS, Defect.VIEW_HANGS);
+                  injectViewFaults();
+                  lastViewRevision = revision.number();
+                },
+                cluster.getEvents()::getWallMillis));
+    loadedJobCount++;
+    return new WorkerJob(
+        graph,
+        fingerprint,
+        Map.of(CountingJob.SOURCE, cluster.getSource().createNodeView(sourceOutage)),
+        ClassLoader.getSystemClassLoader(),
+        () -> loadedJobCount--);
+  }
+
+  private void injectDefect(Defect defect, Defect throwing, Defect hanging) {
+    if (defect == throwing) {
+      throw new IllegalStateException("Injected fault: " + defect);
+    }
+    if (defect == hanging && defectHangs.isEmpty()) {
+      defectHangs.add(new FaultPeriod(cluster.getEvents()));
+      defectHangs.getLast().activateFor(Duration.ofSeconds(30));
+      defectHangs.getLast().suspendCaller();
+    }
   }
 
   private void injectEventFaults(String stage, InputEvent event) {

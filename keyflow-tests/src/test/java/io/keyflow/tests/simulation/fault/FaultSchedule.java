@@ -1,6 +1,7 @@
 package io.keyflow.tests.simulation.fault;
 
 import io.keyflow.tests.simulation.cluster.SimulatedCluster;
+import io.keyflow.tests.simulation.cluster.SimulatedDeployer;
 import io.keyflow.tests.simulation.cluster.SimulatedMemberOperator;
 import io.keyflow.testsupport.runtime.EventQueue;
 import java.time.Duration;
@@ -8,6 +9,7 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 
 /**
@@ -39,6 +41,14 @@ public final class FaultSchedule {
           "key_groups_released",
           "key_groups_acquired");
 
+  private static final List<String> DEPLOYMENT_STEPS =
+      List.of(
+          "deployment_preparing",
+          "job_prepared",
+          "deployment_switching",
+          "deployment_starting",
+          "job_changed",
+          "deployment_deployed");
   private static final List<FaultKind> OWNERSHIP_FAULTS =
       List.of(
           FaultKind.PAUSE_WORKER,
@@ -65,6 +75,7 @@ public final class FaultSchedule {
   private final List<FaultKind> kinds;
   private final Set<String> awaitedSteps = new HashSet<>();
   private final boolean hasFrequentMoves;
+  private CompletableFuture<?> deployment = CompletableFuture.completedFuture(true);
   private long injectionEndNanos;
   private long faultEndNanos;
   private int faultCount;
@@ -110,6 +121,28 @@ public final class FaultSchedule {
             cluster.getConsensus().delayApplying(host, events.drawMillis(20, 3000));
           }
         });
+  }
+
+  /**
+   * Lets an operator deploy one job after another during {@link #runFaults}. Further faults follow
+   * the steps of those deployments.
+   */
+  public void startDeployments() {
+    var deployer = new SimulatedDeployer(cluster);
+    events.scheduleRepeatedly(
+        () -> events.drawMillis(10, 1000),
+        () -> {
+          if (events.getNowNanos() < injectionEndNanos && deployment.isDone()) {
+            deployment = deployer.deployRandomJob();
+            if (events.drawBoolean(0.4)) {
+              awaitedSteps.add(events.drawElement(DEPLOYMENT_STEPS));
+            }
+          }
+        });
+  }
+
+  public boolean isDeploying() {
+    return !deployment.isDone();
   }
 
   /** Injects faults for {@code duration}, waits until all have ended, and returns their count. */

@@ -34,6 +34,7 @@ import org.jspecify.annotations.Nullable;
  */
 public record CountingJob(
     JobShape shape,
+    JobRevision revision,
     Consumer<InputEvent> sourceHook,
     BiConsumer<String, InputEvent> eventHook,
     Runnable viewHook,
@@ -55,8 +56,9 @@ public record CountingJob(
   private static final MapStateDescriptor<Long, Long> RECENT =
       new MapStateDescriptor<>("recent", Codecs.LONG, Codecs.LONG);
 
-  public CountingJob(JobShape shape, Runnable eventHook, Runnable viewHook) {
-    this(shape, _ -> {}, (_, _) -> eventHook.run(), viewHook, () -> 0);
+  /** Creates a job without hooks. */
+  public CountingJob(JobShape shape, JobRevision revision) {
+    this(shape, revision, _ -> {}, (_, _) -> {}, () -> {}, () -> 0);
   }
 
   @Override
@@ -74,6 +76,9 @@ public record CountingJob(
               sourceHook.accept(event);
               return event;
             });
+    if (revision.audit() == JobRevision.Audit.FIRST) {
+      AuditStage.addStage(events, revision);
+    }
     Stage<OutputEvent> keys = addStage(events.keyBy(InputEvent.class, InputEvent::key), KEY_STAGE);
     if (shape.hasSink()) {
       keys.writeJson(SINK, OutputEvent.class, OutputEvent::getKey);
@@ -93,6 +98,9 @@ public record CountingJob(
               : events,
           trueClock);
     }
+    if (revision.audit() == JobRevision.Audit.LAST) {
+      AuditStage.addStage(events, revision);
+    }
   }
 
   /** Some events come from a clock that is ahead. The last ones, without a timer, never do. */
@@ -103,7 +111,7 @@ public record CountingJob(
 
   private Stage<OutputEvent> addStage(KeyedStream<InputEvent> input, String name) {
     return input
-        .process(name, new Counter(event -> eventHook.accept(name, event)))
+        .process(name, new Counter(revision.number(), event -> eventHook.accept(name, event)))
         .withState(TOTALS, RECENT)
         .withTimeToLive(TIME_TO_LIVE)
         .withView(name, Codecs.of(Totals.class), this::readTotals);
@@ -125,7 +133,7 @@ public record CountingJob(
     return totals;
   }
 
-  private record Counter(Consumer<InputEvent> eventHook)
+  private record Counter(int revision, Consumer<InputEvent> eventHook)
       implements KeyedFunction<InputEvent, OutputEvent> {
     @Override
     public void processEvent(InputEvent event, KeyedContext<OutputEvent> context) {
@@ -146,9 +154,8 @@ public record CountingJob(
       emitOutput(context, InputEvent.createTimerOutput(context.getKey(), timestamp), previous);
     }
 
-    private static void emitOutput(
-        KeyedContext<OutputEvent> context, InputEvent event, Totals previous) {
-      context.emit(new OutputEvent(event, previous.count() + previous.firedTimerCount()));
+    private void emitOutput(KeyedContext<OutputEvent> context, InputEvent event, Totals previous) {
+      context.emit(new OutputEvent(event, previous.count() + previous.firedTimerCount(), revision));
     }
 
     /** Returns the totals before the addition. */

@@ -26,7 +26,7 @@ public record InputEvent(
     return new InputEvent(key, "", -1, -1, timestamp, Optional.empty());
   }
 
-  boolean isTimerOutput() {
+  public boolean isTimerOutput() {
     return split < 0;
   }
 

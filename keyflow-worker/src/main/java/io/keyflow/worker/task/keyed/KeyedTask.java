@@ -62,6 +62,10 @@ public final class KeyedTask<O> extends MailboxTask implements HeldEventHandler 
   private BackupCapture backupCapture;
   private volatile ReplayTracker replayTracker;
   private boolean isOperatorReleased;
+
+  /** The predecessor's operator, until this task has taken it over. */
+  private volatile @Nullable CompletableFuture<KeyedOperator> inheritedOperator;
+
   private final KeyedTaskStatistics statistics = new KeyedTaskStatistics();
   private final BitSet missingKeyGroups = new BitSet();
 
@@ -139,10 +143,12 @@ public final class KeyedTask<O> extends MailboxTask implements HeldEventHandler 
    */
   public void takeOverState(KeyedTask<?> predecessor, Runnable onTakenOver) {
     var released = new CompletableFuture<KeyedOperator>();
+    inheritedOperator = released;
     predecessor.postCommand(() -> released.complete(predecessor.releaseOperator()));
     postCommand(
         released,
         previous -> {
+          inheritedOperator = null;
           operator.close();
           operator =
               definition
@@ -150,7 +156,9 @@ public final class KeyedTask<O> extends MailboxTask implements HeldEventHandler 
                   .takeOver(
                       previous, output, getCallGuard(), definition.failures().jobFingerprint());
           backupCapture = new BackupCapture(definition, operator);
-          replayTracker = new ReplayTracker(operator);
+          replayTracker =
+              predecessor.replayTracker.createSuccessor(
+                  operator, predecessor.statistics.getWatermarkMillis());
           possibleKeyGroups.or(predecessor.possibleKeyGroups);
           statistics.continueFrom(predecessor.statistics);
           onTakenOver.run();
@@ -340,6 +348,9 @@ public final class KeyedTask<O> extends MailboxTask implements HeldEventHandler 
   @Override
   public void onStop() {
     discardHandoff();
+    if (inheritedOperator != null) {
+      var _ = inheritedOperator.thenAccept(KeyedOperator::close);
+    }
     if (!isOperatorReleased) {
       operator.close();
     }

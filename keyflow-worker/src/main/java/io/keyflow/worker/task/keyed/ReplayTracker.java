@@ -27,6 +27,15 @@ public final class ReplayTracker {
     this.operator = operator;
   }
 
+  /**
+   * Returns the tracker of the next job's task, whose replay must also repeat this task's timers.
+   */
+  ReplayTracker createSuccessor(KeyedOperator nextOperator, long watermarkMillis) {
+    var successor = new ReplayTracker(nextOperator);
+    successor.includeWatermark(Math.max(maxWatermarkMillis, watermarkMillis));
+    return successor;
+  }
+
   /** Returns whether the task's store knows which keys the start of {@code attempt} has changed. */
   public boolean hasRolledBack(long attempt) {
     return rolledBackAttempt == attempt;

@@ -2,9 +2,12 @@ package io.keyflow.worker.task.source;
 
 import io.keyflow.api.connector.SplitUnavailableException;
 import io.keyflow.protocol.control.WaitCondition;
+import io.keyflow.protocol.manifest.HeldRecord;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -18,6 +21,8 @@ public final class SourceStatus {
   private final String sourceName;
   private final AtomicLong recordCount = new AtomicLong();
   private final Map<Class<?>, Long> logNanosByFailureType = new HashMap<>();
+  private final AtomicLong failureCount = new AtomicLong();
+  private final Map<Class<?>, String> firstCausesByFailureType = new ConcurrentHashMap<>();
   private volatile @Nullable String recordFailure;
   private volatile @Nullable String eventTimeWaitCause;
   private volatile SourceLag lag = SourceLag.NONE;
@@ -31,6 +36,16 @@ public final class SourceStatus {
   /** Returns the number of records read since the process started. */
   public long getRecordCount() {
     return recordCount.get();
+  }
+
+  /** Returns how often the job's code has failed when a record was retried. */
+  public long getFailureCount() {
+    return failureCount.get();
+  }
+
+  /** Describes the first of those failures of each type. */
+  public List<String> listFailureCauses() {
+    return firstCausesByFailureType.values().stream().sorted().toList();
   }
 
   public long getLagRecords() {
@@ -101,6 +116,10 @@ public final class SourceStatus {
 
   /** Logs the stack trace of each type of failure at most once a minute. */
   void logFailure(SplitState split, long offset, Throwable failure, long nowNanos) {
+    failureCount.incrementAndGet();
+    firstCausesByFailureType.computeIfAbsent(
+        failure.getClass(),
+        _ -> RecordCopies.addFailure(HeldRecord.getDefaultInstance(), failure).getCause());
     Long previousNanos = logNanosByFailureType.get(failure.getClass());
     if (previousNanos == null || nowNanos - previousNanos >= FAILURE_LOG_INTERVAL_NANOS) {
       logNanosByFailureType.put(failure.getClass(), nowNanos);
