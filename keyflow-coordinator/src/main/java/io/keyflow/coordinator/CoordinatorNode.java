@@ -108,7 +108,7 @@ public final class CoordinatorNode implements Closeable {
         operations ->
             new RestoreProcedure(
                 operations,
-                deployment,
+                jobs,
                 config.checkpoint().interval(),
                 storeFactory,
                 heldEventReaderFactory,

@@ -3,7 +3,6 @@ package io.keyflow.server;
 import io.keyflow.api.connector.CheckpointStore;
 import io.keyflow.operators.call.HeapExhaustion;
 import io.keyflow.protocol.manifest.JobDescriptor;
-import io.keyflow.runtime.config.ConfigException;
 import io.keyflow.server.config.KeyflowConfig;
 import io.keyflow.worker.WorkerNode;
 import io.keyflow.worker.WorkerSettings;
@@ -58,11 +57,7 @@ public final class WorkerServer {
                 config.source()),
             config.query(),
             context.security(),
-            bindJob(
-                context,
-                context.job(),
-                context.computeFingerprint(),
-                context.bindings().sourceUris()),
+            bindConfiguredJob(context),
             job -> loadJob(context, repository, job),
             store);
     Thread.setDefaultUncaughtExceptionHandler(WorkerServer::handleUncaughtFailure);
@@ -78,26 +73,40 @@ public final class WorkerServer {
   private static WorkerJob loadJob(NodeContext context, JobRepository repository, JobDescriptor job)
       throws IOException {
     if (!job.hasCode()) {
-      throw new ConfigException(
-          "The cluster has returned to the job of job.jar, which this worker has unloaded. Restart the worker.");
+      return bindConfiguredJob(context);
     }
     LoadedJob loaded = repository.loadJob(job);
     try {
-      return bindJob(context, loaded, job.getFingerprint(), job.getCode().getSourceUrisMap());
+      return bindJob(
+          context, loaded, job.getFingerprint(), job.getCode().getSourceUrisMap(), loaded::close);
     } catch (RuntimeException e) {
       loaded.close();
       throw e;
     }
   }
 
+  /** Its jar stays open, because a restore can return to this job after a deployment. */
+  private static WorkerJob bindConfiguredJob(NodeContext context) {
+    return bindJob(
+        context,
+        context.job(),
+        context.computeFingerprint(),
+        context.bindings().sourceUris(),
+        () -> {});
+  }
+
   private static WorkerJob bindJob(
-      NodeContext context, LoadedJob job, String fingerprint, Map<String, String> sourceUris) {
+      NodeContext context,
+      LoadedJob job,
+      String fingerprint,
+      Map<String, String> sourceUris,
+      Runnable unloader) {
     return new WorkerJob(
         job.graph(),
         fingerprint,
         job.callInContext(() -> context.createSources(job.graph(), sourceUris)),
         job.classLoader(),
-        job::close);
+        unloader);
   }
 
   private static void preloadRecoveryClasses() {

@@ -88,6 +88,11 @@ public final class RestoreCommand implements Runnable {
   private @Nullable List<String> droppedStates;
 
   @Option(
+      names = "--configured-job",
+      description = "Replaces a deployed job with the job and sources of the nodes' configuration.")
+  private boolean usesConfiguredJob;
+
+  @Option(
       names = "--take-over",
       paramLabel = "CLUSTER_ID",
       description =
@@ -149,7 +154,8 @@ public final class RestoreCommand implements Runnable {
           positionsAt.orElse(null),
           sourceNames,
           droppedStages,
-          droppedStates);
+          droppedStates,
+          usesConfiguredJob);
     } catch (IllegalArgumentException e) {
       throw new ConfigException(String.valueOf(e.getMessage()), e);
     }

@@ -1,5 +1,7 @@
 package io.keyflow.coordinator.checkpoint;
 
+import io.keyflow.api.connector.CheckpointStore;
+import io.keyflow.checkpoint.JobJars;
 import io.keyflow.checkpoint.ManifestStore;
 import io.keyflow.coordinator.config.JobDeployment;
 import io.keyflow.coordinator.config.StateContinuation;
@@ -20,6 +22,7 @@ import io.keyflow.protocol.metadata.CompletedCheckpoint;
 import io.keyflow.protocol.metadata.MetadataCommand;
 import io.keyflow.runtime.Failures;
 import java.io.IOException;
+import java.io.InputStream;
 import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
@@ -121,11 +124,15 @@ public final class CheckpointImport {
     Manifest imported =
         importer.importObjects(
             header.getClusterId(), header.getAttempt(), header.getCheckpointId());
-    JobDeployment deployment = context.getJobs().loadJob(metadata.getJob());
+    JobDeployment deployment =
+        importer.findJob().isPresent()
+            ? importer.findJob().get()
+            : context.getJobs().loadJob(metadata.getJob());
     JobDescriptor job =
         switch (deployment.continueState(
             imported.getJob(), metadata.getJob(), importer.getRemovals(), Set.of())) {
-          case StateContinuation.Accepted accepted -> accepted.job();
+          case StateContinuation.Accepted accepted ->
+              adoptJar(accepted.job(), header.getClusterId());
           case StateContinuation.Refused(String cause) -> throw new IOException(cause);
         };
     boolean isForeign =
@@ -143,7 +150,7 @@ public final class CheckpointImport {
         header.toBuilder()
             .setAttempt(Math.max(header.getAttempt(), minAttempt))
             .putAllSinkUris(deployment.sinks().getUris())
-            .setJob(imported.getJob())
+            .setJob(replaceCode(imported.getJob(), job))
             .addAllObjects(
                 imported.getObjectsList().stream()
                     .map(
@@ -171,6 +178,34 @@ public final class CheckpointImport {
         .setSourceCheckpointId(imported.getCheckpointId());
     importer.amendCompletion(completion);
     return completion.setImportedJob(job).setMinAttempt(minAttempt).build();
+  }
+
+  /** Copies the jar of a cluster that has lost its log, so that its objects can be deleted. */
+  private JobDescriptor adoptJar(JobDescriptor job, String clusterId) throws IOException {
+    String formerName = job.getCode().getJarName();
+    if (!job.hasCode() || formerName.startsWith(JobJars.getClusterPrefix(clusterId))) {
+      return job;
+    }
+    CheckpointStore store = context.getStore();
+    String name =
+        JobJars.getName(
+            clusterId, context.getTerm(), context.getEnvironment().getRandom().nextLong());
+    try (InputStream jar = store.openRange(formerName, 0, store.getObjectSize(formerName))) {
+      if (!JobJars.writeJar(store, name, jar).equals(job.getCode().getJarSha256())) {
+        throw new IOException("the jar %s has changed in the store".formatted(formerName));
+      }
+    }
+    return job.toBuilder().setCode(job.getCode().toBuilder().setJarName(name)).build();
+  }
+
+  /** A restore without the log runs the manifest's code, which must not be that of a savepoint. */
+  private static JobDescriptor replaceCode(JobDescriptor stored, JobDescriptor running) {
+    return running.hasCode()
+        ? stored.toBuilder()
+            .setCode(running.getCode())
+            .setFingerprint(running.getFingerprint())
+            .build()
+        : stored.toBuilder().clearCode().build();
   }
 
   private void failAsSuperseded() {

@@ -33,6 +33,12 @@ import org.jspecify.annotations.Nullable;
  * IOException} block.
  */
 public final class LoadedJobs {
+  /** Ends when it is closed, which may be repeated. */
+  public interface Pin extends AutoCloseable {
+    @Override
+    void close();
+  }
+
   private record Entry(JobDeployment job, Runnable unloadAction) {}
 
   private record LoadFailure(String fingerprint, String cause) {}
@@ -100,12 +106,11 @@ public final class LoadedJobs {
   }
 
   /** Keeps a jar that the log does not name yet, both loaded and in the store. */
-  public void pinJar(String jarName) {
-    pinnedJarNames.add(jarName);
-  }
-
-  public void unpinJar(String jarName) {
-    pinnedJarNames.remove(jarName);
+  public Pin pinJar(String jarName) {
+    if (!jarName.isEmpty()) {
+      pinnedJarNames.add(jarName);
+    }
+    return () -> pinnedJarNames.remove(jarName);
   }
 
   /** Returns the names of the jars that are pinned, or that the job or a checkpoint can need. */

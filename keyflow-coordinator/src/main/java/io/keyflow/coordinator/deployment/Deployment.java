@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.keyflow.checkpoint.JobJars;
 import io.keyflow.coordinator.checkpoint.CheckpointController;
 import io.keyflow.coordinator.config.JobDeployment;
+import io.keyflow.coordinator.config.LoadedJobs;
 import io.keyflow.coordinator.leader.BlockingCaller;
 import io.keyflow.coordinator.leader.LeaderContext;
 import io.keyflow.coordinator.membership.Membership;
@@ -45,6 +46,7 @@ final class Deployment {
   private final CheckpointController checkpoints;
   private final DeploymentRequest request;
   private final String jarName;
+  private final LoadedJobs.Pin pin;
   private final long startNanos;
   private final BlockingCaller surveyCaller;
 
@@ -75,6 +77,7 @@ final class Deployment {
             context.getMetadata().getClusterId(),
             context.getTerm(),
             context.getEnvironment().getRandom().nextLong());
+    pin = context.getJobs().pinJar(jarName);
     startNanos = context.getNowNanos();
     phaseStartNanos = startNanos;
     surveyCaller = new BlockingCaller(context);
@@ -87,7 +90,7 @@ final class Deployment {
             .setJarName(jarName)
             .setRequestTimeMillis(context.getWallMillis())
             .build();
-    context.getJobs().pinJar(jarName);
+
     context.callBlocking(
         () -> {
           JobDeployment job =
@@ -155,7 +158,7 @@ final class Deployment {
   }
 
   void close() {
-    context.getJobs().unpinJar(jarName);
+    pin.close();
   }
 
   /** Returns whether the job of the log answers queries, or an operator has stopped it. */

@@ -1,11 +1,13 @@
 package io.keyflow.coordinator.operation;
 
 import io.keyflow.api.evolution.Removals;
+import io.keyflow.coordinator.config.JobDeployment;
 import io.keyflow.protocol.manifest.Manifest;
 import io.keyflow.protocol.metadata.ClusterMetadata;
 import io.keyflow.protocol.metadata.CompleteCheckpoint;
 import io.keyflow.protocol.rejected.ResubmissionPosition;
 import java.io.IOException;
+import java.util.Optional;
 
 /** Supplies the content of an operator's restore. Runs on the blocking executor. */
 @FunctionalInterface
@@ -32,6 +34,11 @@ public interface CheckpointImporter {
    */
   default ResubmissionPosition amendResubmissionPosition(ResubmissionPosition position) {
     return position;
+  }
+
+  /** Returns the job that continues the imported state. If empty, it is the job of the log. */
+  default Optional<JobDeployment> findJob() {
+    return Optional.empty();
   }
 
   /** Returns the stages and states of the imported checkpoint that the job may lack. */

@@ -1,13 +1,17 @@
 package io.keyflow.coordinator.output;
 
+import static java.util.Objects.requireNonNull;
+
 import io.keyflow.api.connector.CheckpointStore;
 import io.keyflow.checkpoint.ManifestStore;
+import io.keyflow.checkpoint.OutputRecords;
 import io.keyflow.coordinator.config.SinkLookup;
 import io.keyflow.coordinator.metadata.MetadataQueries;
 import io.keyflow.coordinator.metadata.OutputQueries;
 import io.keyflow.coordinator.operation.LeaderService;
 import io.keyflow.coordinator.rejected.StoreSweeper;
 import io.keyflow.coordinator.status.WaitReason;
+import io.keyflow.protocol.manifest.JobDescriptor;
 import io.keyflow.protocol.metadata.ClusterMetadata;
 import io.keyflow.protocol.metadata.CompletedCheckpoint;
 import io.keyflow.protocol.rejected.CountOutput;
@@ -17,7 +21,9 @@ import io.keyflow.runtime.NodeEnvironment;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -39,6 +45,11 @@ public final class OutputPublisher implements LeaderService {
 
   private ClusterMetadata examinedMetadata = ClusterMetadata.getDefaultInstance();
   private final Map<String, CompletedCheckpoint> nextBySink = new TreeMap<>();
+  private String jobFingerprint = "";
+
+  /** The sinks whose open publisher can belong to an earlier job. */
+  private final Set<String> obsoleteSinks = new TreeSet<>();
+
   private long nextCountNanos = Long.MIN_VALUE;
   private @Nullable WaitReason countFailure;
 
@@ -89,6 +100,7 @@ public final class OutputPublisher implements LeaderService {
     }
     examinedMetadata = metadata;
     countFailure = null;
+    closeObsoletePublications(metadata.getJob());
     nextBySink
         .keySet()
         .forEach(
@@ -108,6 +120,22 @@ public final class OutputPublisher implements LeaderService {
   @Override
   public void close() {
     publications.values().forEach(SinkPublication::close);
+  }
+
+  /** A publisher holds connections and threads, and that of a job's own connector its classes. */
+  private void closeObsoletePublications(JobDescriptor job) {
+    if (!jobFingerprint.equals(job.getFingerprint())) {
+      jobFingerprint = job.getFingerprint();
+      obsoleteSinks.addAll(publications.keySet());
+      obsoleteSinks.removeAll(job.getCode().getSinkUrisMap().keySet());
+      obsoleteSinks.removeAll(List.of(OutputRecords.REJECTED_SINK, OutputQueries.DEAD_LETTER_SINK));
+    }
+    for (String sink : List.copyOf(obsoleteSinks)) {
+      if (!nextBySink.containsKey(sink) && !requireNonNull(publications.get(sink)).isBusy()) {
+        requireNonNull(publications.remove(sink)).close();
+        obsoleteSinks.remove(sink);
+      }
+    }
   }
 
   private void recordPublishedCheckpoints(List<CompletedCheckpoint> unpublished) {

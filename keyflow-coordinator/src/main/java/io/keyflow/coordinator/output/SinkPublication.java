@@ -108,6 +108,10 @@ final class SinkPublication {
     }
   }
 
+  boolean isBusy() {
+    return isBusy;
+  }
+
   Optional<WaitReason> getWaitReason() {
     return Optional.ofNullable(waitReason);
   }

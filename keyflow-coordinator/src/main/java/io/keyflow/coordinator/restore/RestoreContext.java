@@ -9,13 +9,17 @@ import io.keyflow.checkpoint.HeldEventReader;
 import io.keyflow.checkpoint.ManifestStore;
 import io.keyflow.checkpoint.ObjectNames;
 import io.keyflow.coordinator.config.JobDeployment;
+import io.keyflow.coordinator.config.LoadedJobs;
 import io.keyflow.coordinator.metadata.MetadataQueries;
 import io.keyflow.coordinator.operation.CoordinatorOperations;
+import io.keyflow.coordinator.status.WaitReason;
+import io.keyflow.protocol.manifest.JobDescriptor;
 import io.keyflow.protocol.manifest.Manifest;
 import io.keyflow.protocol.metadata.ClusterMetadata;
 import io.keyflow.protocol.metadata.CompletedCheckpoint;
 import io.keyflow.runtime.NodeEnvironment;
 import java.io.IOException;
+import java.nio.file.NoSuchFileException;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -23,12 +27,37 @@ import java.util.TreeSet;
 import java.util.function.Function;
 import java.util.random.RandomGenerator;
 
-/** The cluster on which a restore runs. Thread-safe. The methods that read the store block. */
+/**
+ * The cluster on which a restore runs. Thread-safe. The methods that read the store block.
+ *
+ * @param deployment the job that continues the restored state
+ */
 record RestoreContext(
     CoordinatorOperations operations,
+    LoadedJobs jobs,
     JobDeployment deployment,
     Function<CheckpointReader, HeldEventReader> heldEventReaderFactory,
     NodeEnvironment environment) {
+  RestoreContext(
+      CoordinatorOperations operations,
+      LoadedJobs jobs,
+      Function<CheckpointReader, HeldEventReader> heldEventReaderFactory,
+      NodeEnvironment environment) {
+    this(operations, jobs, jobs.getConfiguredJob(), heldEventReaderFactory, environment);
+  }
+
+  RestoreContext loadJob(JobDescriptor job) throws IOException {
+    try {
+      return new RestoreContext(
+          operations, jobs, jobs.loadJob(job), heldEventReaderFactory, environment);
+    } catch (NoSuchFileException e) {
+      throw new RestoreException(
+          WaitReason.Code.JOB_UNAVAILABLE,
+          "The store lacks %s, the jar of the deployed job. Copy the jar with the SHA-256 %s to that name, or add --configured-job."
+              .formatted(job.getCode().getJarName(), job.getCode().getJarSha256()));
+    }
+  }
+
   ClusterMetadata getMetadata() {
     return operations.getMetadata();
   }

@@ -14,6 +14,7 @@ import io.keyflow.checkpoint.OutputRecords;
 import io.keyflow.checkpoint.Savepoints;
 import io.keyflow.coordinator.attempt.MissingSink;
 import io.keyflow.coordinator.config.JobDeployment;
+import io.keyflow.coordinator.config.LoadedJobs;
 import io.keyflow.coordinator.config.StateContinuation;
 import io.keyflow.coordinator.metadata.InputPositions;
 import io.keyflow.coordinator.metadata.MetadataQueries;
@@ -27,6 +28,7 @@ import io.keyflow.coordinator.output.PublishedIds;
 import io.keyflow.coordinator.output.RemainingOutput;
 import io.keyflow.coordinator.status.WaitReason;
 import io.keyflow.coordinator.store.TakeoverCheck;
+import io.keyflow.protocol.manifest.JobDescriptor;
 import io.keyflow.protocol.manifest.Manifest;
 import io.keyflow.protocol.manifest.SplitPosition;
 import io.keyflow.protocol.metadata.ClusterMetadata;
@@ -61,13 +63,13 @@ public final class RestoreProcedure {
 
   public RestoreProcedure(
       CoordinatorOperations operations,
-      JobDeployment deployment,
+      LoadedJobs jobs,
       Duration checkpointInterval,
       Function<String, CheckpointStore> storeFactory,
       Function<CheckpointReader, HeldEventReader> heldEventReaderFactory,
       NodeEnvironment environment) {
     this(
-        new RestoreContext(operations, deployment, heldEventReaderFactory, environment),
+        new RestoreContext(operations, jobs, heldEventReaderFactory, environment),
         checkpointInterval,
         storeFactory,
         RestoreProcedure::sleep);
@@ -78,11 +80,24 @@ public final class RestoreProcedure {
       Duration checkpointInterval,
       Function<String, CheckpointStore> storeFactory,
       TakeoverCheck.Sleeper sleeper) {
+    this(
+        context,
+        new TakeoverCheck(
+            context.deployment().store(),
+            context.deployment().location(),
+            checkpointInterval,
+            sleeper),
+        storeFactory);
+  }
+
+  private RestoreProcedure(
+      RestoreContext context,
+      TakeoverCheck takeoverCheck,
+      Function<String, CheckpointStore> storeFactory) {
     this.context = context;
     this.operations = context.operations();
     this.deployment = context.deployment();
-    this.takeoverCheck =
-        new TakeoverCheck(deployment.store(), deployment.location(), checkpointInterval, sleeper);
+    this.takeoverCheck = takeoverCheck;
     this.storeFactory = storeFactory;
     this.manifests = new ManifestStore(deployment.store());
   }
@@ -105,8 +120,13 @@ public final class RestoreProcedure {
           Optional.of(takeoverCheck.checkStopped(metadata.getClusterId(), predecessorId.get()));
     }
     RestorePlan plan = createPlan(request, metadata, predecessorId);
-    checkSinks(plan);
-    RestoreResult result = new Execution(plan, activity, progress).restoreState();
+    JobDescriptor job = selectJob(plan);
+    RestoreResult result;
+    try (var _ = context.jobs().pinJar(job.getCode().getJarName())) {
+      result =
+          new RestoreProcedure(context.loadJob(job), takeoverCheck, storeFactory)
+              .executePlan(plan, activity, progress);
+    }
     if (request.discardUnpublishedOutput()) {
       // The imported checkpoint's own output is the held records that the restore keeps.
       operations.markPublished(result.checkpointId() - 1).join();
@@ -128,6 +148,33 @@ public final class RestoreProcedure {
           operations, OutputRecords.REJECTED_SINK, result.checkpointId());
     }
     return result;
+  }
+
+  /** A cluster that has lost its log continues with the job that was deployed before (J1). */
+  private JobDescriptor selectJob(RestorePlan plan) throws IOException {
+    if (plan.request().configuredJob()) {
+      return JobDescriptor.getDefaultInstance();
+    }
+    if (plan.findLostCluster().isEmpty()) {
+      return plan.metadata().getJob();
+    }
+    ReplacedCheckpoint last = context.openLastCheckpoint(plan.findLostCluster());
+    return last.damagedManifestName().isPresent() && plan.getOrigin() == RestorePlan.Origin.LOST_LOG
+        ? manifests.readManifest(findManifestWithoutLog(plan)).getJob()
+        : last.manifest().getJob();
+  }
+
+  private RestoreResult executePlan(
+      RestorePlan plan, Optional<TakeoverCheck.Activity> activity, OperationProgress progress)
+      throws IOException {
+    checkSinks(plan);
+    return new Execution(plan, activity, progress).restoreState();
+  }
+
+  private String findManifestWithoutLog(RestorePlan plan) throws IOException {
+    return manifests.findManifestName(
+        plan.predecessorId().map(ObjectNames::getClusterPrefix).orElse(ObjectNames.ROOT_PREFIX),
+        plan.request().checkpointId());
   }
 
   private RestorePlan createPlan(
@@ -211,7 +258,7 @@ public final class RestoreProcedure {
                     planner.planEmptyInput(
                         Manifest.newBuilder().setJob(deployment.describeJob()).build()));
             case SAVEPOINT -> restoreSavepoint(requireNonNull(request.uri()));
-            case LOST_LOG -> restoreManifest(deployment.store(), findManifestWithoutLog());
+            case LOST_LOG -> restoreManifest(deployment.store(), findManifestWithoutLog(plan));
             case RETAINED_CHECKPOINT -> restoreCheckpoint(requireNonNull(request.checkpointId()));
             case LATEST_CHECKPOINT -> restoreCheckpoint(context.getDurableCheckpointId());
           };
@@ -349,7 +396,7 @@ public final class RestoreProcedure {
       Optional<String> manifestName =
           switch (publication) {
             case NONE -> Optional.empty();
-            case UP_TO_RESTORED_CHECKPOINT -> Optional.of(findManifestWithoutLog());
+            case UP_TO_RESTORED_CHECKPOINT -> Optional.of(findManifestWithoutLog(plan));
             case ALL -> context.findLastManifestName(plan.findLostCluster());
           };
       if (manifestName.isEmpty()) {
@@ -357,7 +404,10 @@ public final class RestoreProcedure {
       }
       progress.startPhase("publishing output");
       try {
-        new RemainingOutput(deployment.store(), deployment.sinks(), context.getRandom())
+        new RemainingOutput(
+                deployment.store(),
+                context.jobs().createSinkLookup(deployment::describeJob),
+                context.getRandom())
             .publishOutput(manifests.readManifest(manifestName.get()));
       } catch (IOException e) {
         throw new IOException(
@@ -365,12 +415,6 @@ public final class RestoreProcedure {
                 .formatted(manifestName.get(), Failures.describeFailure(e)),
             e);
       }
-    }
-
-    private String findManifestWithoutLog() throws IOException {
-      return manifests.findManifestName(
-          plan.predecessorId().map(ObjectNames::getClusterPrefix).orElse(ObjectNames.ROOT_PREFIX),
-          request.checkpointId());
     }
 
     /** Includes the splits that were added since the durable checkpoint, at their start offsets. */

@@ -28,6 +28,7 @@ import org.jspecify.annotations.Nullable;
  * @param sources those to which {@code positionsAt} applies. By default, all that support it
  * @param dropStages the stored stages that the job lacks
  * @param dropStates the stored states that the job lacks, each as {@code stage/state}
+ * @param configuredJob whether the job of the nodes' configuration replaces a deployed one
  */
 public record RestoreRequest(
     @Nullable String uri,
@@ -40,7 +41,8 @@ public record RestoreRequest(
     @Nullable String positionsAt,
     @Nullable List<String> sources,
     @Nullable List<String> dropStages,
-    @Nullable List<String> dropStates) {
+    @Nullable List<String> dropStates,
+    boolean configuredJob) {
   /** Declares that the state reflects none of the records that the sources have now. */
   public static final String EARLIEST = "earliest";
 
@@ -88,7 +90,8 @@ public record RestoreRequest(
         positionsAt,
         sources,
         null,
-        null);
+        null,
+        false);
   }
 
   /** Creates a request that keeps the state's own positions. */
@@ -133,11 +136,12 @@ public record RestoreRequest(
 
   /** Returns the command that restores the same state with {@code option}, in backticks. */
   String formatCommand(String option) {
-    return "`keyflow restore %s%s%s%s`"
+    return "`keyflow restore %s%s%s%s%s`"
         .formatted(
             uri == null ? "" : uri + " ",
             checkpointId == null ? "" : "--checkpoint " + checkpointId + " ",
             takeOver == null ? "" : "--take-over " + takeOver + " ",
+            configuredJob ? "--configured-job " : "",
             option);
   }
 

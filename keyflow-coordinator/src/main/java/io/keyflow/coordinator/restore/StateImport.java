@@ -6,6 +6,7 @@ import io.keyflow.api.evolution.Removals;
 import io.keyflow.checkpoint.CheckpointReader;
 import io.keyflow.checkpoint.ObjectNames;
 import io.keyflow.checkpoint.OutputRecords;
+import io.keyflow.coordinator.config.JobDeployment;
 import io.keyflow.coordinator.metadata.MetadataQueries;
 import io.keyflow.coordinator.metadata.OutputQueries;
 import io.keyflow.coordinator.operation.CheckpointImporter;
@@ -80,14 +81,23 @@ final class StateImport implements CheckpointImporter {
   }
 
   @Override
+  public Optional<JobDeployment> findJob() {
+    return Optional.of(context.deployment());
+  }
+
+  @Override
   public Removals getRemovals() {
     return restore.request().getRemovals();
   }
 
-  /** A pin ends with its term, and a first restore must not replace a running job. */
+  /**
+   * A pin ends with its term, the checks hold for one job, and a first restore must not replace a
+   * running one.
+   */
   @Override
   public boolean isStillValid(long term, ClusterMetadata metadata) {
     return term == restore.metadata().getTerm()
+        && metadata.getJob().getCode().equals(restore.metadata().getJob().getCode())
         && (metadata.getCheckpointsCount() == 0 || restore.hasCheckpoints());
   }
 

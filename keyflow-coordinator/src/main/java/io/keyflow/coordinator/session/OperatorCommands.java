@@ -157,7 +157,7 @@ public final class OperatorCommands implements LeaderComponent {
     if (!importer.isStillValid(context.getTerm(), context.getMetadata())) {
       throw new OperationException(
           OperationException.Reason.REJECTED,
-          "The restore changed nothing, because an election or another restore came first. Check `keyflow status` before you repeat it.");
+          "The restore changed nothing, because an election, a deployment or another restore came first. Check `keyflow status` before you repeat it.");
     }
     currentImport = new CheckpointImport(context, minimumCheckpointId, importer);
     return currentImport.getResult();

@@ -54,6 +54,7 @@ final class LeaderFixture implements ReplicatedLog, CoordinatorGroup, LeaderServ
   final List<ScriptedWorker> workers = new ArrayList<>();
   final SimulatedStore store = new SimulatedStore();
   final SimulatedSource source = new SimulatedSource(events);
+  final ScriptedJobLoader jobLoader = new ScriptedJobLoader(source, events);
   final Coordinator coordinator;
   Duration commitDelay = Duration.ZERO;
 
@@ -96,11 +97,12 @@ final class LeaderFixture implements ReplicatedLog, CoordinatorGroup, LeaderServ
                     new JobGraph(List.of(), List.of(), List.of()),
                     FINGERPRINT,
                     Map.of("input", source.createNodeView(new FaultPeriod(events))),
-                    SinkBindings.bindConnectors(Map.of()),
+                    new SinkBindings(Map.of(), Map.of(), _ -> (_, _) -> (_, _) -> {}),
                     store,
                     ClusterLocation.newBuilder()
                         .addCoordinators(getConfiguration().getMembers(0).getAddress())
-                        .build())),
+                        .build()),
+                jobLoader),
             stateMachine,
             this,
             this,

@@ -12,6 +12,8 @@ import io.keyflow.protocol.control.BackupTarget;
 import io.keyflow.protocol.control.CoordinatorMessage;
 import io.keyflow.protocol.control.HandoffStep;
 import io.keyflow.protocol.control.Hello;
+import io.keyflow.protocol.control.JobPlan;
+import io.keyflow.protocol.control.JobStatus;
 import io.keyflow.protocol.control.LeaseRequest;
 import io.keyflow.protocol.control.LoadReport;
 import io.keyflow.protocol.control.ReplicationAcknowledgement;
@@ -54,6 +56,10 @@ final class ScriptedWorker implements ConnectionHandler {
 
   Duration uploadTime = Duration.ofMillis(100);
   Duration backupTime = Duration.ZERO;
+
+  /** What the worker reports for a candidate. It is ready for the job of the log at once. */
+  JobStatus.State candidateState = JobStatus.State.STATE_READY;
+
   boolean declinesUploads;
   boolean hasOutput;
   boolean hasSeededBackups = true;
@@ -150,6 +156,21 @@ final class ScriptedWorker implements ConnectionHandler {
       targets = plan.getReplicatedRestore().getBackupsList();
     } else if (message.hasLeaderAnnouncement() && latestUpload != null) {
       send(latestUpload);
+    } else if (message.hasJobPlan()) {
+      JobPlan plan = message.getJobPlan();
+      report.clearJobs();
+      if (plan.getJob().hasCode()) {
+        report
+            .addJobsBuilder()
+            .setFingerprint(plan.getJob().getFingerprint())
+            .setState(JobStatus.State.STATE_READY);
+      }
+      if (plan.hasCandidate()) {
+        report
+            .addJobsBuilder()
+            .setFingerprint(plan.getCandidate().getFingerprint())
+            .setState(candidateState);
+      }
     } else if (message.hasBackupPlan()) {
       targets = message.getBackupPlan().getTargetsList();
     } else if (message.hasHandoffPlan()) {

@@ -303,7 +303,8 @@ final class RestoreFixture implements ReplicatedLog, CoordinatorGroup {
     operations = createBlockingOperations();
     restores =
         new RestoreProcedure(
-            new RestoreContext(operations, deployment, services::readHeldEvents, process),
+            new RestoreContext(
+                operations, new LoadedJobs(deployment), services::readHeldEvents, process),
             Duration.ZERO,
             services::getStore,
             services.events::runFor);

@@ -7,7 +7,9 @@ import java.util.Optional;
 
 /** The {@code job} section. */
 public record JobConfig(
-    @Setting(description = "The job's jar, identical on every node. Default: the bundled examples.")
+    @Setting(
+            description =
+                "The job's jar, identical on every node. Default: the bundled examples. After `keyflow deploy`, the deployed job replaces this section, `sources` and `sinks`.")
         Optional<Path> jar,
     @Setting(
             defaultValue = "io.keyflow.examples.ParcelTrackingJob",
