@@ -31,6 +31,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /** Plans and proposes the next attempt. Confined to the control thread. */
@@ -46,8 +47,14 @@ final class AttemptLauncher {
       List<SplitId> splits,
       Map<String, Set<Long>> excludedReaders) {}
 
+  private enum PlanKind {
+    MOVE,
+    SPLIT_MOVE,
+    RESTORE
+  }
+
   private record Plan(
-      PlanInput input, boolean readsStore, Optional<Assignment> assignment, long timeNanos) {}
+      PlanKind kind, PlanInput input, Optional<Assignment> assignment, long timeNanos) {}
 
   private record PromotionPlan(
       PlanInput input,
@@ -61,8 +68,10 @@ final class AttemptLauncher {
   private final LoadMonitor load;
   private final RecoveryTracker tracker;
   private final CommandWriter writer;
-  private @Nullable Plan feasiblePlan;
-  private @Nullable Plan infeasiblePlan;
+
+  /** A step can ask for a plan that does not fit, and then for one with further workers. */
+  private final Map<Boolean, Plan> plansByFeasibility = new TreeMap<>();
+
   private @Nullable PromotionPlan promotionPlan;
 
   AttemptLauncher(
@@ -93,53 +102,43 @@ final class AttemptLauncher {
 
   /** Returns the same assignment while the workers and splits are the same. */
   Optional<Assignment> planAssignment(List<WorkerSession> workers, JobDescriptor job) {
-    return findOrCreatePlan(workers, job, false);
+    return findOrCreatePlan(workers, job, PlanKind.MOVE);
   }
 
   /** Like {@link #planAssignment}, for an attempt that reads the durable checkpoint. */
   Optional<Assignment> planRestore(List<WorkerSession> workers, JobDescriptor job) {
-    return findOrCreatePlan(workers, job, true);
+    return findOrCreatePlan(workers, job, PlanKind.RESTORE);
   }
 
   /** Plans the splits of the current {@code owners} again. They keep their key groups. */
   Optional<Assignment> planSplitMoves(List<WorkerSession> owners, JobDescriptor job) {
-    return load.createPlanner(owners)
-        .planSplitMoves(getSplits(job), sourceAccess.getExcludedIncarnations());
+    return findOrCreatePlan(owners, job, PlanKind.SPLIT_MOVE);
   }
 
   private Optional<Assignment> findOrCreatePlan(
-      List<WorkerSession> workers, JobDescriptor job, boolean readsStore) {
-    if (feasiblePlan != null && feasiblePlan.readsStore() != readsStore) {
-      feasiblePlan = null;
-    }
+      List<WorkerSession> workers, JobDescriptor job, PlanKind kind) {
     PlanInput input = createPlanInput(workers, job);
-    if (feasiblePlan != null
-        && feasiblePlan.input().equals(input)
-        && context.getLoop().hasElapsed(feasiblePlan.timeNanos(), REPLAN_INTERVAL)) {
-      feasiblePlan =
-          load.createPlanner(workers).fitsCapacity(feasiblePlan.assignment().orElseThrow())
-              ? new Plan(input, readsStore, feasiblePlan.assignment(), context.getNowNanos())
-              : null;
-    }
-    if (feasiblePlan != null && feasiblePlan.input().equals(input)) {
-      return feasiblePlan.assignment();
-    }
-    if (infeasiblePlan != null
-        && infeasiblePlan.input().equals(input)
-        && !context.getLoop().hasElapsed(infeasiblePlan.timeNanos(), REPLAN_INTERVAL)) {
-      return Optional.empty();
+    Optional<Assignment> assignment = Optional.empty();
+    for (Plan known : plansByFeasibility.values()) {
+      if (known.kind() == kind && known.input().equals(input)) {
+        if (!context.getLoop().hasElapsed(known.timeNanos(), REPLAN_INTERVAL)) {
+          return known.assignment();
+        }
+        assignment = known.assignment();
+      }
     }
     AssignmentPlanner planner = load.createPlanner(workers);
-    Optional<Assignment> assignment =
-        readsStore
-            ? createRestorePlan(planner, input)
-            : planner.planAssignment(input.workers(), input.splits(), input.excludedReaders());
-    Plan plan = new Plan(input, readsStore, assignment, context.getNowNanos());
-    if (assignment.isPresent()) {
-      feasiblePlan = plan;
-    } else {
-      infeasiblePlan = plan;
+    if (assignment.filter(planner::fitsCapacity).isEmpty()) {
+      assignment =
+          switch (kind) {
+            case MOVE ->
+                planner.planAssignment(input.workers(), input.splits(), input.excludedReaders());
+            case SPLIT_MOVE -> planner.planSplitMoves(input.splits(), input.excludedReaders());
+            case RESTORE -> createRestorePlan(planner, input);
+          };
     }
+    plansByFeasibility.put(
+        assignment.isPresent(), new Plan(kind, input, assignment, context.getNowNanos()));
     return assignment;
   }
 
@@ -224,8 +223,7 @@ final class AttemptLauncher {
       return Optional.of(Assignment.getDefaultInstance());
     }
     ClusterMetadata metadata = context.getMetadata();
-    List<WorkerSession> members =
-        membership.getMembers().stream().filter(membership::isOwner).toList();
+    List<WorkerSession> members = membership.listOwners();
     List<WorkerDescriptor> workers = members.stream().map(WorkerSession::getDescriptor).toList();
     List<SplitId> splits =
         change.listSplits(metadata.getInput()).stream().map(SplitPosition::getId).toList();

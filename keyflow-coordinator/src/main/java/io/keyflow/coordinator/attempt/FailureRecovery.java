@@ -126,35 +126,25 @@ final class FailureRecovery {
     if (isEvictionPending) {
       return new Decision.Preview(target.get(), promotions.isPresent());
     }
-    if (membership.getSuspects().isEmpty()) {
-      Optional<AttemptCause> cause =
-          fault.isPresent()
-              ? fault
-                  // Without the store, a fallback would stop the healthy members from answering
-                  // too.
-                  .filter(
-                      _ -> promotions.isPresent() || context.getStoreAccess() == StoreAccess.OWNED)
-                  .map(
-                      unhealthy ->
-                          new AttemptCause(
-                              unhealthy.message(),
-                              Math.min(unhealthy.sinceNanos(), detectionNanos),
-                              detectionNanos))
-              : failure
-                  .filter(restartPolicy::isRestartDue)
-                  .map(
-                      failed ->
-                          new AttemptCause(
-                              failed.workerName() + " failed: " + failed.message(),
-                              failed.reportNanos()));
-      if (cause.isPresent()) {
-        return new Decision.Start(target.get(), job, cause.get());
-      }
-    }
     // The loss of a worker fails its peers' channels, which is no fault of theirs or of the job.
+    if (!membership.getSuspects().isEmpty()) {
+      return Decision.NONE;
+    }
+    // Without the store, a fallback would stop the healthy members from answering too.
+    if (fault.isPresent()
+        && (promotions.isPresent() || context.getStoreAccess() == StoreAccess.OWNED)) {
+      long originNanos = Math.min(fault.get().sinceNanos(), detectionNanos);
+      var cause = new AttemptCause(fault.get().message(), originNanos, detectionNanos);
+      return new Decision.Start(target.get(), job, cause);
+    }
+    if (fault.isEmpty() && failure.filter(restartPolicy::isRestartDue).isPresent()) {
+      String message = failure.get().workerName() + " failed: " + failure.get().message();
+      return new Decision.Start(
+          target.get(), job, new AttemptCause(message, failure.get().reportNanos()));
+    }
     return new Decision.Wait(
         failure
-            .filter(failed -> failed.delay().isPositive() && membership.getSuspects().isEmpty())
+            .filter(failed -> failed.delay().isPositive())
             .map(FailureRecovery::describeBackoff));
   }
 

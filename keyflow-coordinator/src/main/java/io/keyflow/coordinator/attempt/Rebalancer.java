@@ -1,7 +1,9 @@
 package io.keyflow.coordinator.attempt;
 
+import io.keyflow.protocol.metadata.Handoff.Phase;
 import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.joining;
+import static java.util.stream.Collectors.toCollection;
 import static java.util.stream.Collectors.toList;
 import static java.util.stream.Collectors.toSet;
 
@@ -25,7 +27,7 @@ import io.keyflow.protocol.manifest.JobDescriptor;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
-import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -57,7 +59,7 @@ final class Rebalancer {
   private final BackupController backups;
   private final HandoffController handoffs;
   private final AttemptLauncher launcher;
-  private final Map<String, Long> joinDeadlineNanosByMachine = new HashMap<>();
+  private long joinWaitStartNanos;
   private AttemptId attempt = AttemptId.NONE;
   private long outageStartNanos;
   private List<WorkerSession> stragglers = List.of();
@@ -193,91 +195,52 @@ final class Rebalancer {
   }
 
   /**
-   * A standby replaces a draining member at once; otherwise workers join together, once arrivals
-   * have stopped.
+   * A standby replaces a draining member at once. Otherwise workers join together once arrivals
+   * have stopped, in whole machines: a second handoff would compete with the first one's workers
+   * for the machine's cores, and so delay every barrier (S2).
    */
   private List<WorkerSession> findJoiningWorkers(JobDescriptor job, boolean isReplacementNeeded) {
-    List<WorkerSession> candidates =
-        membership.getAvailableStandbys(job).stream()
-            .filter(worker -> !health.isQuarantined(worker))
-            .toList();
-    if (candidates.isEmpty() || isReplacementNeeded) {
-      joinDeadlineNanosByMachine.clear();
-      return candidates;
-    }
+    List<WorkerSession> candidates = new ArrayList<>(membership.getAvailableStandbys(job));
+    candidates.removeIf(health::isQuarantined);
+    boolean isServing = MetadataQueries.isServing(context.getMetadata());
     Duration joinDelay = context.getConfig().recovery().joinDelay();
-    List<WorkerSession> stable =
+    Set<WorkerSession> stable =
         candidates.stream()
             .filter(
                 worker ->
-                    hasBeenResponsive(worker, joinDelay)
+                    context.getLoop().hasElapsed(worker.getResponsiveSinceNanos(), joinDelay)
                         && !sourceAccess.isStatePending(worker)
-                        && !(worker.getReport().getWarmUpPending()
-                            && MetadataQueries.isServing(context.getMetadata())))
-            .toList();
-    boolean isDue =
-        moveStartNanos.isPresent()
-            || stable.size() == candidates.size()
-            || stable.stream()
-                .anyMatch(
-                    worker ->
-                        hasBeenResponsive(worker, joinDelay.multipliedBy(MAX_JOIN_DELAY_COUNT)));
-    List<WorkerSession> ready = selectCompleteMachines(job, stable, joinDelay);
-    return isDue ? selectFirstStep(ready) : List.of();
-  }
-
-  /**
-   * Returns those of {@code stable} that wait for no other standby of their machine. A second
-   * handoff would compete with the first one's workers for the machine's cores, and so delay every
-   * barrier.
-   */
-  private List<WorkerSession> selectCompleteMachines(
-      JobDescriptor job, List<WorkerSession> stable, Duration joinDelay) {
-    joinDeadlineNanosByMachine
-        .keySet()
-        .retainAll(stable.stream().map(WorkerSession::getMachine).collect(toSet()));
-    if (!MetadataQueries.isServing(context.getMetadata())) {
-      return stable;
+                        && !(worker.getReport().getWarmUpPending() && isServing))
+            .collect(toCollection(LinkedHashSet::new));
+    if (stable.isEmpty() || context.getMetadata().getHandoff().getPhase() == Phase.PHASE_SWITCHED) {
+      joinWaitStartNanos = context.getNowNanos();
     }
-    long nowNanos = context.getNowNanos();
-    long deadlineNanos = nowNanos + joinDelay.multipliedBy(MAX_JOIN_DELAY_COUNT).toNanos();
+    if (stable.isEmpty() || isReplacementNeeded) {
+      return isReplacementNeeded ? candidates : List.of();
+    }
+    boolean hasTimedOut =
+        context
+            .getLoop()
+            .hasElapsed(joinWaitStartNanos, joinDelay.multipliedBy(MAX_JOIN_DELAY_COUNT));
+    if (!hasTimedOut && moveStartNanos.isEmpty() && stable.size() < candidates.size()) {
+      return List.of();
+    }
+    Map<String, List<WorkerSession>> machines =
+        stable.stream().collect(groupingBy(WorkerSession::getMachine, TreeMap::new, toList()));
     // A join that has begun stays pending, so that its failures are counted.
-    membership
-        .getJoiners()
-        .forEach(joiner -> joinDeadlineNanosByMachine.put(joiner.getMachine(), nowNanos));
-    Set<WorkerSession> stableWorkers = Set.copyOf(stable);
-    Set<String> incompleteMachines =
-        membership.listLiveNonMembers().stream()
-            .filter(
-                worker ->
-                    !stableWorkers.contains(worker)
-                        && (job.hasCode() || worker.canRunJob(job))
-                        && !membership.isDraining(worker)
-                        && !health.isQuarantined(worker))
-            .map(WorkerSession::getMachine)
-            .collect(toSet());
+    Set<String> joiningMachines =
+        membership.getJoiners().stream().map(WorkerSession::getMachine).collect(toSet());
+    membership.listLiveNonMembers().stream()
+        .filter(
+            worker ->
+                isServing && !hasTimedOut && !stable.contains(worker) && worker.canRunJob(job))
+        .filter(worker -> !membership.isDraining(worker) && !health.isQuarantined(worker))
+        .map(WorkerSession::getMachine)
+        .filter(machine -> !joiningMachines.contains(machine))
+        .forEach(machines::remove);
     List<WorkerSession> selected = new ArrayList<>();
-    for (WorkerSession worker : stable) {
-      String machine = worker.getMachine();
-      if (nowNanos >= joinDeadlineNanosByMachine.computeIfAbsent(machine, _ -> deadlineNanos)
-          || !incompleteMachines.contains(machine)) {
-        selected.add(worker);
-      }
-    }
-    return selected;
-  }
-
-  /** Returns the workers of as many whole machines as one handoff should add (S2). */
-  private List<WorkerSession> selectFirstStep(List<WorkerSession> joining) {
-    if (!MetadataQueries.isServing(context.getMetadata())) {
-      return joining;
-    }
-    List<WorkerSession> selected = new ArrayList<>();
-    for (List<WorkerSession> machineWorkers :
-        joining.stream()
-            .collect(groupingBy(WorkerSession::getMachine, TreeMap::new, toList()))
-            .values()) {
-      if (selected.size() < JOIN_STEP_WORKER_COUNT) {
+    for (List<WorkerSession> machineWorkers : machines.values()) {
+      if (!isServing || selected.size() < JOIN_STEP_WORKER_COUNT) {
         selected.addAll(machineWorkers);
       }
     }
@@ -308,10 +271,6 @@ final class Rebalancer {
             .hasElapsed(
                 stragglerStartNanos,
                 table.getFaultTimeout(straggler.get().kind(), false, needsStore));
-  }
-
-  private boolean hasBeenResponsive(WorkerSession worker, Duration duration) {
-    return context.getLoop().hasElapsed(worker.getResponsiveSinceNanos(), duration);
   }
 
   /** Returns empty text if there is no reason to move. */

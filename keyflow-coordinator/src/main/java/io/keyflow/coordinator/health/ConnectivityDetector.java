@@ -33,7 +33,7 @@ final class ConnectivityDetector {
    */
   private record Link(WorkerSession reporter, WorkerSession peer, boolean isSilent) {
     boolean isBetweenMachines() {
-      return isSilent && !getMachine(reporter).equals(getMachine(peer));
+      return isSilent && !reporter.getMachine().equals(peer.getMachine());
     }
 
     WorkerSession getOtherEnd(WorkerSession worker) {
@@ -43,7 +43,7 @@ final class ConnectivityDetector {
     /** An outage between machines continues when other workers become their gateways. */
     OutageKey getOutageKey() {
       return isBetweenMachines()
-          ? new OutageKey(getMachine(reporter), getMachine(peer), true)
+          ? new OutageKey(reporter.getMachine(), peer.getMachine(), true)
           : new OutageKey(reporter.formatIncarnation(), peer.formatIncarnation(), false);
     }
   }
@@ -91,15 +91,14 @@ final class ConnectivityDetector {
       return Optional.empty();
     }
     Map<String, Long> memberCounts =
-        membership.getMembers().stream()
-            .collect(groupingBy(ConnectivityDetector::getMachine, counting()));
+        membership.getMembers().stream().collect(groupingBy(WorkerSession::getMachine, counting()));
     // A worker whose only link is broken ties with its gateway, which precedes it in the order.
     return linksByWorker.entrySet().stream()
         .max(
             Comparator.<Map.Entry<WorkerSession, List<Link>>>comparingInt(
                     entry -> entry.getValue().size())
                 .thenComparingLong(
-                    entry -> -memberCounts.getOrDefault(getMachine(entry.getKey()), 0L))
+                    entry -> -memberCounts.getOrDefault(entry.getKey().getMachine(), 0L))
                 .thenComparing(
                     entry -> entry.getKey().getDescriptor(), AssignmentUpdates.WORKER_ORDER))
         .map(entry -> createFault(entry.getKey(), entry.getValue(), linksByWorker.keySet()));
@@ -118,8 +117,7 @@ final class ConnectivityDetector {
             .orElseThrow();
     List<WorkerSession> peers =
         links.stream().map(link -> link.getOtherEnd(worker)).distinct().toList();
-    List<String> peerMachines =
-        peers.stream().map(ConnectivityDetector::getMachine).distinct().toList();
+    List<String> peerMachines = peers.stream().map(WorkerSession::getMachine).distinct().toList();
     WorkerFault machineFault =
         WorkerFault.createForMachine(
             worker,
@@ -133,7 +131,7 @@ final class ConnectivityDetector {
     boolean isMachineCut =
         machineFault.workers().size() > 1
             && links.stream().anyMatch(Link::isBetweenMachines)
-            && !peerMachines.contains(getMachine(worker))
+            && !peerMachines.contains(worker.getMachine())
             && (peers.size() == peerMachines.size()
                 || machineFault.workers().stream().filter(affectedWorkers::contains).count() > 1);
     return isMachineCut && canRunWithout.test(machineFault)
@@ -143,10 +141,6 @@ final class ConnectivityDetector {
             WorkerFault.Kind.UNREACHABLE,
             "cannot exchange data with other workers (broken links: %d)".formatted(links.size()),
             sinceNanos);
-  }
-
-  private static String getMachine(WorkerSession worker) {
-    return worker.getDescriptor().getMachine();
   }
 
   private Set<Link> findReportedLinks() {

@@ -1,15 +1,18 @@
 package io.keyflow.coordinator.health;
 
+import static io.keyflow.coordinator.health.MachineDelayDetector.computeMean;
 import static java.util.stream.Collectors.groupingBy;
 
 import io.keyflow.coordinator.leader.LeaderContext;
 import io.keyflow.coordinator.membership.Membership;
+import io.keyflow.coordinator.membership.WorkerRates;
 import io.keyflow.coordinator.membership.WorkerSession;
 import io.keyflow.coordinator.status.WaitReason;
 import io.keyflow.protocol.control.CoordinatorMessage;
 import io.keyflow.protocol.control.ProbingLoad;
 import io.keyflow.runtime.Backoff;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
@@ -42,8 +45,13 @@ final class DegradedMachines {
   private static final Duration CHECK_INTERVAL = Duration.ofMillis(500);
   private static final Duration MAX_HEALTHY_DURATION = Duration.ofHours(1);
 
+  /** Bounds the state that one handoff moves. */
+  private static final int MAX_MACHINES_PER_DRAIN = 16;
+
   private static final class Machine {
     private final String message;
+    private String consequence = "Other machines take its splits and backups.";
+    private List<WorkerSession> workers = List.of();
     private long lastLateNanos;
     private int failedProbeCount;
     private boolean isDrained;
@@ -63,6 +71,7 @@ final class DegradedMachines {
   private final Duration quarantineDuration;
   private final Map<String, Machine> machinesByName = new TreeMap<>();
   private final Set<String> knownNames = new HashSet<>();
+  private long checkedEpoch;
   private long lastCheckNanos;
   private long lastSpareCpuNanos;
 
@@ -95,24 +104,37 @@ final class DegradedMachines {
     }
   }
 
-  /** Returns why {@code names} cannot be drained together, in addition to the drained machines. */
-  Optional<String> findDrainRefusal(Set<String> names) {
-    List<WorkerSession> owners = membership.listOwners();
+  /** Returns one fault for those of {@code faults} whose machines the others can replace. */
+  Optional<WorkerFault> selectDrain(List<WorkerFault> faults) {
+    Optional<WorkerFault> selected = Optional.empty();
+    for (WorkerFault fault : faults.stream().limit(MAX_MACHINES_PER_DRAIN).toList()) {
+      WorkerFault merged = selected.map(earlier -> earlier.merge(fault)).orElse(fault);
+      Optional<String> refusal = findDrainRefusal(merged.getMachines());
+      Machine machine = machinesByName.get(fault.workers().getFirst().getMachine());
+      if (refusal.isEmpty()) {
+        selected = Optional.of(merged);
+      } else if (machine != null) {
+        machine.consequence = "It keeps its key groups, because " + refusal.get();
+      }
+    }
+    return selected;
+  }
+
+  private Optional<String> findDrainRefusal(Set<String> names) {
     List<WorkerSession> remaining =
-        owners.stream()
+        membership.listOwners().stream()
             .filter(owner -> !membership.isDraining(owner) && !names.contains(owner.getMachine()))
             .toList();
-    long drainedCount = machinesByName.values().stream().filter(state -> state.isDrained).count();
-    if (WorkerSession.countMachines(remaining) <= drainedCount + names.size()) {
+    long remainingCount = WorkerSession.countMachines(remaining);
+    int drainedCount = listDrainedMachines().size();
+    if (remainingCount <= drainedCount + names.size()) {
       return Optional.of(
-          "most machines must remain, and %d of %d machines are drained"
-              .formatted(drainedCount, drainedCount + WorkerSession.countMachines(owners)));
+          "most machines must, and %d of %d machines are drained."
+              .formatted(drainedCount, drainedCount + names.size() + remainingCount));
     }
-    if (computeMemoryUsage(owners, remaining) > MAX_USAGE_AFTER_DRAIN) {
-      return Optional.of("the other machines lack the memory for its key groups and backups");
-    }
-    return SpareCapacity.computeCpuUsage(owners, remaining) > MAX_USAGE_AFTER_DRAIN
-        ? Optional.of("the other machines lack the CPU time for its load")
+    return Math.max(computeMemoryUsage(remaining), computeCpuUsage(remaining))
+            > MAX_USAGE_AFTER_DRAIN
+        ? Optional.of("the other machines lack the memory or the CPU time. Add workers.")
         : Optional.empty();
   }
 
@@ -123,124 +145,129 @@ final class DegradedMachines {
         recordDegradation(standby.getMachine(), "an earlier leader has found that");
       }
     }
-    if (machinesByName.isEmpty() || !context.getLoop().hasElapsed(lastCheckNanos, CHECK_INTERVAL)) {
+    if (machinesByName.isEmpty()
+        || (checkedEpoch == context.getEpoch().value()
+            && !context.getLoop().hasElapsed(lastCheckNanos, CHECK_INTERVAL))) {
       return;
     }
+    checkedEpoch = context.getEpoch().value();
     lastCheckNanos = context.getNowNanos();
-    Map<String, List<WorkerSession>> workersByMachine =
-        membership.getWorkers().stream().collect(groupingBy(WorkerSession::getMachine));
-    List<WorkerSession> owners = membership.listOwners();
-    double meanBusyCoreCount =
-        owners.stream().mapToDouble(owner -> owner.getRates().busyCoreCount()).average().orElse(0);
-    machinesByName
-        .entrySet()
-        .removeIf(
-            entry ->
-                updateMachine(
-                    entry.getKey(),
-                    entry.getValue(),
-                    workersByMachine.getOrDefault(entry.getKey(), List.of()),
-                    meanBusyCoreCount));
+    Map<String, List<WorkerSession>> workers =
+        membership.getWorkers().stream()
+            .filter(worker -> !membership.isDraining(worker))
+            .collect(groupingBy(WorkerSession::getMachine));
+    machinesByName.forEach(
+        (name, machine) -> machine.workers = workers.getOrDefault(name, List.of()));
+    machinesByName.entrySet().removeIf(entry -> updateMachine(entry.getKey(), entry.getValue()));
     membership.setDegradedMachines(Set.copyOf(machinesByName.keySet()));
-    readmitMachineIfNeeded(owners, workersByMachine);
+    readmitMachineIfNeeded();
   }
 
-  void collectWaitReasons(List<WaitReason> reasons, Set<String> reportedNames) {
-    Set<String> names = new HashSet<>(reportedNames);
-    for (WorkerSession worker : membership.getWorkers()) {
-      Machine machine = machinesByName.get(worker.getMachine());
-      if (machine != null && names.add(worker.getMachine())) {
+  void collectWaitReasons(List<WaitReason> reasons) {
+    for (Machine machine : machinesByName.values()) {
+      if (!machine.workers.isEmpty()) {
         String consequence =
             machine.isDrained
-                ? "It is drained until it has stayed healthy under a probing load, or the job needs its capacity."
-                : "Other machines take its splits and backups.";
+                ? "It is drained until it has stayed healthy under a probing load, or is needed."
+                : machine.consequence;
+        String name = machine.workers.getFirst().getName();
         reasons.add(
             new WaitReason(
-                WaitReason.Code.DEGRADED_MACHINE,
-                worker.getName(),
-                machine.message + ". " + consequence));
+                WaitReason.Code.DEGRADED_MACHINE, name, machine.message + ". " + consequence));
       }
     }
   }
 
   /** Returns whether the machine has recovered, or has been absent for as long. */
-  private boolean updateMachine(
-      String name, Machine machine, List<WorkerSession> workers, double busyCoreCount) {
-    if (!workers.isEmpty()) {
-      machine.isDrained = workers.stream().noneMatch(membership::isOwner);
+  private boolean updateMachine(String name, Machine machine) {
+    boolean isAbsent = machine.workers.isEmpty();
+    if (!isAbsent) {
+      machine.isDrained = machine.workers.stream().noneMatch(membership::isOwner);
       machine.isNeeded &= machine.isDrained;
     }
-    if (workers.isEmpty()
+    if (isAbsent
         ? machine.isProbing
-        : detector.isLateNow(MemberLoad.measureMembers(workers))) {
+        : detector.isLateNow(MemberLoad.measureMembers(machine.workers))) {
       machine.failedProbeCount += machine.isProbing ? 1 : 0;
       machine.lastLateNanos = context.getNowNanos();
     }
-    Duration remainingTime =
-        new Backoff(quarantineDuration, MAX_HEALTHY_DURATION)
-            .getDelay(1 + machine.failedProbeCount)
-            .minusNanos(context.getNowNanos() - machine.lastLateNanos);
-    if (!remainingTime.isPositive()) {
-      if (workers.isEmpty()) {
-        knownNames.remove(name);
-      } else {
-        context.recordEvent("machine_recovered", Map.of("machine", name));
-      }
-      return true;
-    }
+    var backoff = new Backoff(quarantineDuration, MAX_HEALTHY_DURATION);
+    long remainingNanos =
+        backoff.getDelay(1 + machine.failedProbeCount).toNanos()
+            - (context.getNowNanos() - machine.lastLateNanos);
     machine.isProbing =
-        machine.isDrained
-            && !workers.isEmpty()
-            && remainingTime.compareTo(quarantineDuration.dividedBy(2)) <= 0;
-    if (machine.isDrained) {
-      ProbingLoad.Builder load =
-          ProbingLoad.newBuilder()
-              .setCoreCount((float) busyCoreCount)
-              .setDurationMillis(machine.isProbing ? 2 * (int) CHECK_INTERVAL.toMillis() : 0);
-      workers.forEach(
+        machine.isDrained && !isAbsent && remainingNanos <= quarantineDuration.toNanos() / 2;
+    if (remainingNanos <= 0 && isAbsent) {
+      knownNames.remove(name);
+    } else if (remainingNanos <= 0) {
+      context.recordEvent("machine_recovered", Map.of("machine", name));
+    } else if (machine.isDrained) {
+      ProbingLoad.Builder load = ProbingLoad.newBuilder();
+      if (machine.isProbing) {
+        load.setDurationMillis(2 * (int) CHECK_INTERVAL.toMillis())
+            .setCoreCount(
+                (float)
+                    computeMean(
+                        membership.listOwners(), owner -> owner.getRates().busyCoreCount()));
+      }
+      machine.workers.forEach(
           worker -> worker.sendMessage(CoordinatorMessage.newBuilder().setProbingLoad(load)));
     }
-    return false;
+    return remainingNanos <= 0;
   }
 
   /** Admits one machine at a time. A catch-up uses all CPU time, so that shortage must last. */
-  private void readmitMachineIfNeeded(
-      List<WorkerSession> owners, Map<String, List<WorkerSession>> workersByMachine) {
-    List<String> drainedNames =
-        machinesByName.entrySet().stream()
-            .filter(
-                entry -> entry.getValue().isDrained && workersByMachine.containsKey(entry.getKey()))
-            .sorted(
-                Map.Entry.comparingByValue(
-                    Comparator.comparing((Machine machine) -> !machine.isNeeded)
-                        .thenComparingLong(machine -> machine.lastLateNanos)))
-            .map(Map.Entry::getKey)
-            .toList();
-    Machine machine = drainedNames.isEmpty() ? null : machinesByName.get(drainedNames.getFirst());
-    if (machine == null || machine.isNeeded || owners.isEmpty()) {
-      lastSpareCpuNanos = context.getNowNanos();
-      return;
-    }
-    if (SpareCapacity.computeCpuUsage(owners, owners) <= MAX_USAGE) {
+  private void readmitMachineIfNeeded() {
+    List<WorkerSession> owners = membership.listOwners();
+    List<Machine> drained = listDrainedMachines();
+    boolean canReadmit =
+        !drained.isEmpty() && drained.stream().noneMatch(machine -> machine.isNeeded);
+    if (!canReadmit || computeCpuUsage(owners) <= MAX_USAGE) {
       lastSpareCpuNanos = context.getNowNanos();
     }
     boolean lacksCapacity =
-        computeMemoryUsage(owners, owners) > MAX_USAGE
+        computeMemoryUsage(owners) > MAX_USAGE
             || context.getLoop().hasElapsed(lastSpareCpuNanos, quarantineDuration.dividedBy(4));
-    if (lacksCapacity) {
-      workersByMachine
-          .getOrDefault(drainedNames.getFirst(), List.of())
-          .forEach(quarantine::release);
-    }
-    if (lacksCapacity || WorkerSession.countMachines(owners) <= drainedNames.size()) {
-      machine.isNeeded = true;
-      context.recordEvent("machine_needed", Map.of("machine", drainedNames.getFirst()));
+    if (canReadmit && (lacksCapacity || WorkerSession.countMachines(owners) <= drained.size())) {
+      Machine best =
+          Collections.min(drained, Comparator.comparingLong(machine -> machine.lastLateNanos));
+      best.isNeeded = true;
+      best.workers.stream().filter(_ -> lacksCapacity).forEach(quarantine::release);
+      context.recordEvent(
+          "machine_needed", Map.of("machine", best.workers.getFirst().getMachine()));
     }
   }
 
-  private double computeMemoryUsage(List<WorkerSession> owners, List<WorkerSession> remaining) {
-    // A worker's state capacity leaves room for one backup.
-    return SpareCapacity.computeMemoryUsage(owners, remaining)
+  private List<Machine> listDrainedMachines() {
+    return machinesByName.values().stream()
+        .filter(machine -> machine.isDrained && !machine.workers.isEmpty())
+        .toList();
+  }
+
+  /** A worker's state capacity leaves room for one backup. */
+  private double computeMemoryUsage(List<WorkerSession> remaining) {
+    return membership.computeMemoryUsage(remaining)
         * Math.max(1, (1 + context.getConfig().checkpoint().backupCount()) / 2.0);
+  }
+
+  /** Scales the load of {@code remaining} to the whole job, because delays inflate the others'. */
+  private double computeCpuUsage(List<WorkerSession> remaining) {
+    Map<String, Double> busyCoresByMachine = MemberLoad.sumBusyCores(remaining);
+    double utilization =
+        computeMean(
+            remaining,
+            worker -> {
+              WorkerRates rates = worker.getRates();
+              int coreCount = worker.getDescriptor().getMachineCoreCount();
+              double machineBusyCount = busyCoresByMachine.getOrDefault(worker.getMachine(), 0.0);
+              return Math.max(
+                  Math.max(
+                      rates.busyTaskCount()
+                          / Math.max(1, worker.getDescriptor().getKeyedTaskCount()),
+                      rates.busyCoreCount()
+                          / Math.max(1, worker.getStatistics().getProcessorCount())),
+                  coreCount == 0 ? 0 : machineBusyCount / coreCount);
+            });
+    return utilization * membership.listOwners().size() / Math.max(1, remaining.size());
   }
 }

@@ -11,6 +11,7 @@ import io.keyflow.coordinator.metadata.MetadataQueries;
 import io.keyflow.coordinator.status.WaitReason;
 import io.keyflow.protocol.assignment.AssignmentUpdates;
 import io.keyflow.protocol.assignment.KeyGroupSets;
+import io.keyflow.protocol.control.Assignment;
 import io.keyflow.protocol.manifest.SplitId;
 import io.keyflow.runtime.Backoff;
 import io.keyflow.runtime.config.RecoveryConfig;
@@ -19,7 +20,6 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collections;
 import java.util.HashSet;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -42,9 +42,6 @@ public final class HealthMonitor implements LeaderComponent {
   /** A fault counts as inherited if it starts within this many unhealthy timeouts of a removal. */
   private static final int INHERITANCE_WINDOW_TIMEOUT_COUNT = 2;
 
-  /** Bounds the state that one handoff moves, and the length of its cause. */
-  private static final int MAX_MACHINES_PER_DRAIN = 16;
-
   /** Statistics arrive once a second, while a recovery has many steps in a few milliseconds. */
   private static final Duration STRAGGLER_CHECK_INTERVAL = Duration.ofMillis(100);
 
@@ -60,6 +57,7 @@ public final class HealthMonitor implements LeaderComponent {
   private final Membership membership;
   private final Quarantine quarantine;
   private final StragglerDetector stragglers;
+  private final MachineDelayDetector machines;
   private final DegradedMachines degradedMachines;
   private final ConnectivityDetector connectivity;
   private final LeaseLossDetector leaseLoss;
@@ -67,7 +65,6 @@ public final class HealthMonitor implements LeaderComponent {
   private final EvictionTable table;
   private Optional<WorkerFault> storeFault = Optional.empty();
   private long nextStragglerCheckNanos;
-  private final Map<WorkerFault, String> drainRefusals = new LinkedHashMap<>();
   private Optional<WorkerFault> slownessFault = Optional.empty();
   private Optional<WorkerFault> sustainedFault = Optional.empty();
   private Optional<Removal> plannedRemoval = Optional.empty();
@@ -83,8 +80,8 @@ public final class HealthMonitor implements LeaderComponent {
     this.membership = membership;
     this.quarantine = new Quarantine(context);
     this.stragglers = new StragglerDetector(config.unhealthyTimeout(), context.getNowNanos());
-    this.degradedMachines =
-        new DegradedMachines(context, membership, stragglers.getMachines(), quarantine);
+    this.machines = stragglers.getMachines();
+    this.degradedMachines = new DegradedMachines(context, membership, machines, quarantine);
     this.connectivity = new ConnectivityDetector(membership, this::canRunWithout);
     this.leaseLoss = new LeaseLossDetector(context, membership, followerViews);
     this.checkpoints = checkpoints;
@@ -100,7 +97,7 @@ public final class HealthMonitor implements LeaderComponent {
   public boolean isQuarantined(WorkerSession worker) {
     return quarantine.isQuarantined(worker)
         || degradedMachines.isExcluded(worker.getMachine())
-        || (quarantine.wasLost(worker) && stragglers.getMachines().isLate(worker.getMachine()))
+        || (quarantine.wasLost(worker) && machines.isLate(worker.getMachine()))
         || getRemovalCause().filter(fault -> isOnFaultyMachine(worker, fault)).isPresent();
   }
 
@@ -111,8 +108,7 @@ public final class HealthMonitor implements LeaderComponent {
 
   /** Returns whether the worker's machine stalls while most others do not. */
   public boolean isOnStallingMachine(WorkerSession worker) {
-    return stragglers.getMachines().isLate(worker.getMachine())
-        && membership.isMachineStarved(worker);
+    return machines.isLate(worker.getMachine()) && membership.isMachineStarved(worker);
   }
 
   /** Keeps key groups from a worker that stands by. */
@@ -137,11 +133,7 @@ public final class HealthMonitor implements LeaderComponent {
     long nowNanos = context.getNowNanos();
     if (nowNanos >= nextStragglerCheckNanos || slownessFault.filter(this::isRemoved).isPresent()) {
       nextStragglerCheckNanos = nowNanos + STRAGGLER_CHECK_INTERVAL.toNanos();
-      slownessFault = selectSlownessFault(findStragglers(nowNanos));
-      stragglers
-          .getMachines()
-          .getEvidenceByDegradedMachine()
-          .forEach(degradedMachines::recordDegradation);
+      slownessFault = findSlownessFault(nowNanos);
     }
     degradedMachines.updateMachines();
     sustainedFault =
@@ -173,20 +165,20 @@ public final class HealthMonitor implements LeaderComponent {
         plannedRemoval.isPresent()
             ? "It is removed as soon as other workers can take its key groups."
             : "The symptom followed the data of a removed worker, so look for the cause in the job or its input.";
-    sustainedFault.ifPresent(fault -> reasons.add(createWaitReason(fault, consequence)));
+    sustainedFault
+        .filter(fault -> fault.kind() != Kind.DEGRADED_MACHINE || plannedRemoval.isEmpty())
+        .ifPresent(
+            fault ->
+                reasons.add(
+                    new WaitReason(
+                        WaitReason.Code.UNHEALTHY_WORKER,
+                        fault.workers().getFirst().getName(),
+                        fault.message() + ". " + consequence)));
     reasons.replaceAll(
         reason ->
             reason.code() == WaitReason.Code.SLOW_VIEW ? replaceSlowViewReason(reason) : reason);
     ClientAddressConflicts.collectWaitReasons(membership.getMembers(), reasons);
-    Set<String> reportedMachines =
-        new HashSet<>(sustainedFault.map(WorkerFault::getMachines).orElse(Set.of()));
-    drainRefusals.forEach(
-        (fault, refusal) -> {
-          if (reportedMachines.addAll(fault.getMachines())) {
-            reasons.add(createWaitReason(fault, "It is not drained, because " + refusal + "."));
-          }
-        });
-    degradedMachines.collectWaitReasons(reasons, reportedMachines);
+    degradedMachines.collectWaitReasons(reasons);
   }
 
   /** A read also takes long if its thread is not running. {@link Membership} has added those. */
@@ -202,38 +194,10 @@ public final class HealthMonitor implements LeaderComponent {
     return reason;
   }
 
-  private static WaitReason createWaitReason(WorkerFault fault, String consequence) {
-    return new WaitReason(
-        fault.kind() == Kind.DEGRADED_MACHINE
-            ? WaitReason.Code.DEGRADED_MACHINE
-            : WaitReason.Code.UNHEALTHY_WORKER,
-        fault.workers().getFirst().getName(),
-        fault.message() + ". " + consequence);
-  }
-
-  /** Returns all degraded machines that may be drained together (S4), or else one slow worker. */
-  private Optional<WorkerFault> selectSlownessFault(List<WorkerFault> faults) {
-    drainRefusals.clear();
-    WorkerFault selected = null;
-    for (WorkerFault fault : faults) {
-      if (fault.kind() != Kind.DEGRADED_MACHINE) {
-        return Optional.of(selected == null ? fault : selected);
-      }
-      WorkerFault merged = selected == null ? fault : selected.merge(fault);
-      Optional<String> refusal = degradedMachines.findDrainRefusal(merged.getMachines());
-      refusal.ifPresent(text -> drainRefusals.put(fault, text));
-      selected = refusal.isEmpty() ? merged : selected;
-      if (merged.getMachines().size() == MAX_MACHINES_PER_DRAIN) {
-        break;
-      }
-    }
-    return Optional.ofNullable(selected);
-  }
-
   private boolean canRunWithout(WorkerFault fault) {
     List<WorkerSession> remaining = new ArrayList<>(membership.getMembers());
     remaining.removeAll(Set.copyOf(fault.workers()));
-    return SpareCapacity.computeMemoryUsage(membership.listOwners(), remaining) <= 1;
+    return membership.computeMemoryUsage(remaining) <= 1;
   }
 
   private static boolean isOnFaultyMachine(WorkerSession worker, WorkerFault fault) {
@@ -249,7 +213,7 @@ public final class HealthMonitor implements LeaderComponent {
     // The stalls of a machine's only worker are found sooner than those of the machine.
     String machine = fault.workers().getFirst().getMachine();
     if (fault.kind() == Kind.SLOW
-        && stragglers.getMachines().isLate(machine)
+        && machines.isLate(machine)
         && membership.listMachineWorkers(machine).size() == 1) {
       degradedMachines.recordDegradation(machine, fault.message());
     }
@@ -263,15 +227,13 @@ public final class HealthMonitor implements LeaderComponent {
 
   /** A slow worker that looks healthy during its handoff must still be quarantined after it. */
   private boolean isLeaving(WorkerFault fault) {
+    Assignment target = context.getMetadata().getHandoff().getTarget();
     return !fault.blocksCheckpoints()
         && !isRemoved(fault)
         && context.getMetadata().hasHandoff()
         && fault.workers().stream()
             .allMatch(
-                worker ->
-                    AssignmentUpdates.findWorkerIndex(
-                            context.getMetadata().getHandoff().getTarget(), worker.getIncarnation())
-                        < 0);
+                worker -> AssignmentUpdates.findWorkerIndex(target, worker.getIncarnation()) < 0);
   }
 
   private void recordUnhealthyEvent(WorkerSession worker, String cause) {
@@ -302,33 +264,32 @@ public final class HealthMonitor implements LeaderComponent {
     return storeFault;
   }
 
-  private List<WorkerFault> findStragglers(long nowNanos) {
+  /** Returns all degraded machines that may be drained together (S4), or else one slow worker. */
+  private Optional<WorkerFault> findSlownessFault(long nowNanos) {
+    List<WorkerSession> members = membership.getMembers();
     boolean isCaughtUp =
         MetadataQueries.isServing(context.getMetadata())
             && membership.getJobLagMillis() < MIN_BACKLOG_LAG.toMillis();
-    return stragglers
-        .findStragglers(MemberLoad.measureMembers(membership.getMembers()), isCaughtUp, nowNanos)
-        .stream()
-        .flatMap(
-            straggler ->
-                membership
-                    .findSession(straggler.incarnation())
-                    .filter(membership::isOwner)
-                    .map(worker -> createFault(worker, straggler))
-                    .stream())
-        .toList();
-  }
-
-  private WorkerFault createFault(WorkerSession worker, StragglerDetector.Straggler straggler) {
-    return straggler.isWholeMachine()
-        ? WorkerFault.createForMachine(
-            worker,
-            membership.getMembers(),
-            Kind.DEGRADED_MACHINE,
-            "is degraded: " + straggler.evidence(),
-            straggler.sinceNanos())
-        : new WorkerFault(
-            worker, Kind.SLOW, "is slow: " + straggler.evidence(), straggler.sinceNanos());
+    List<WorkerFault> machineFaults = new ArrayList<>();
+    List<WorkerFault> workerFaults = new ArrayList<>();
+    for (var found :
+        stragglers.findStragglers(MemberLoad.measureMembers(members), isCaughtUp, nowNanos)) {
+      WorkerSession worker = membership.findSession(found.incarnation()).orElseThrow();
+      if (membership.isOwner(worker) && found.isWholeMachine()) {
+        machineFaults.add(
+            WorkerFault.createForMachine(
+                worker,
+                members,
+                Kind.DEGRADED_MACHINE,
+                "is degraded: " + found.evidence(),
+                found.sinceNanos()));
+      } else if (membership.isOwner(worker)) {
+        workerFaults.add(
+            new WorkerFault(worker, Kind.SLOW, "is slow: " + found.evidence(), found.sinceNanos()));
+      }
+    }
+    machines.getEvidenceByDegradedMachine().forEach(degradedMachines::recordDegradation);
+    return degradedMachines.selectDrain(machineFaults).or(() -> workerFaults.stream().findFirst());
   }
 
   /** If most members are hung, the cause is shared and removing one cannot help. */

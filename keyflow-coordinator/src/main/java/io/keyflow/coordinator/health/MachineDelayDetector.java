@@ -161,13 +161,13 @@ final class MachineDelayDetector {
     }
     period.unexplainedSeconds += job.stepSeconds();
     String evidence = delay.format().formatted(Math.round(100 * Math.min(1, delay.value())));
-    if (period.unexplainedSeconds >= timeoutSeconds) {
+    boolean isDrainDue =
+        period.unexplainedSeconds >= timeoutSeconds / 2
+            && (job.nowNanos() - period.startNanos) / 1e9 >= 3 * timeoutSeconds;
+    if (isDrainDue || period.unexplainedSeconds >= timeoutSeconds) {
       evidenceByDegradedMachine.put(name, evidence);
       period.excludesLoad = true; // Without its splits, its CPU time per record rises.
-    }
-    if (period.unexplainedSeconds >= timeoutSeconds / 2
-        && (job.nowNanos() - period.startNanos) / 1e9 >= 3 * timeoutSeconds) {
-      period.drainEvidence = evidence;
+      period.drainEvidence = isDrainDue ? evidence : "";
     }
   }
 
@@ -217,9 +217,8 @@ final class MachineDelayDetector {
         Comparator.comparingDouble(Delay::getSeverity));
   }
 
-  private static double computeMean(
-      List<MemberLoad> workers, ToDoubleFunction<MemberLoad> measure) {
-    return workers.stream().mapToDouble(measure).average().orElseThrow();
+  static <T> double computeMean(List<T> workers, ToDoubleFunction<T> measure) {
+    return workers.stream().mapToDouble(measure).average().orElse(0);
   }
 
   /** Omits the greatest of several values, because one process's symptom is not its machine's. */

@@ -1,9 +1,10 @@
 package io.keyflow.coordinator.health;
 
+import static java.util.stream.Collectors.toMap;
+
 import io.keyflow.coordinator.membership.WorkerRates;
 import io.keyflow.coordinator.membership.WorkerSession;
 import io.keyflow.runtime.CpuContention;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 
@@ -32,18 +33,21 @@ record MemberLoad(
   private static final double HOT_KEY_FRACTION = 0.3;
 
   static List<MemberLoad> measureMembers(List<WorkerSession> members) {
-    Map<String, Double> busyCoresByMachine = new HashMap<>();
-    for (WorkerSession member : members) {
-      busyCoresByMachine.merge(
-          member.getDescriptor().getMachine(), member.getRates().busyCoreCount(), Double::sum);
-    }
+    Map<String, Double> busyCoresByMachine = sumBusyCores(members);
     return members.stream()
         .map(
             member ->
-                measureMember(
-                    member,
-                    busyCoresByMachine.getOrDefault(member.getDescriptor().getMachine(), 0.0)))
+                measureMember(member, busyCoresByMachine.getOrDefault(member.getMachine(), 0.0)))
         .toList();
+  }
+
+  static Map<String, Double> sumBusyCores(List<WorkerSession> workers) {
+    return workers.stream()
+        .collect(
+            toMap(
+                WorkerSession::getMachine,
+                worker -> worker.getRates().busyCoreCount(),
+                Double::sum));
   }
 
   private static MemberLoad measureMember(WorkerSession member, double machineBusyCoreCount) {
@@ -59,7 +63,7 @@ record MemberLoad(
         rates.lateHeartbeatsPerSecond(),
         member.getStatistics().getHotKeysList().stream()
             .anyMatch(key -> key.getRecordFraction() >= HOT_KEY_FRACTION),
-        member.getDescriptor().getMachine(),
+        member.getMachine(),
         rates.queryStallFraction(),
         new CpuContention(
             member.getStatistics().getStealFraction(),

@@ -11,6 +11,7 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Delays the return of removed workers, so that a faulty one cannot cause attempt after attempt. An
@@ -74,7 +75,7 @@ final class Quarantine {
     for (WorkerAssignment previous : observedAttempt.getAssignment().getWorkersList()) {
       if (!members.isEmpty() && !members.contains(previous.getWorker().getIncarnation())) {
         String name = previous.getWorker().getName();
-        recordEvent(name, "lost", extendEntry(lostByName, name, backoff));
+        lostByName.put(name, extendEntry(lostByName.get(name), name, "lost", backoff));
       }
     }
     observedAttempt = context.getMetadata().getAttempt();
@@ -88,25 +89,19 @@ final class Quarantine {
   }
 
   void recordUnhealthy(WorkerSession worker) {
-    Duration duration =
-        extendEntry(
-            unhealthyByIncarnation,
-            worker.getIncarnation(),
-            new Backoff(config.quarantineDuration(), MAX_DURATION));
-    recordEvent(worker.getName(), "unhealthy", duration);
+    var backoff = new Backoff(config.quarantineDuration(), MAX_DURATION);
+    unhealthyByIncarnation.compute(
+        worker.getIncarnation(),
+        (_, entry) -> extendEntry(entry, worker.getName(), "unhealthy", backoff));
   }
 
-  private void recordEvent(String workerName, String cause, Duration duration) {
+  private Entry extendEntry(
+      @Nullable Entry previous, String workerName, String cause, Backoff backoff) {
+    int removalCount = previous == null ? 1 : previous.removalCount() + 1;
+    Duration duration = backoff.getDelay(removalCount);
     context.recordEvent(
         "worker_quarantined",
         Map.of("worker", workerName, "cause", cause, "duration_ms", duration.toMillis()));
-  }
-
-  /** Returns the duration of the new quarantine. */
-  private <K> Duration extendEntry(Map<K, Entry> entries, K key, Backoff backoff) {
-    int removalCount = entries.getOrDefault(key, Entry.NONE).removalCount() + 1;
-    Duration duration = backoff.getDelay(removalCount);
-    entries.put(key, new Entry(removalCount, context.getNowNanos() + duration.toNanos()));
-    return duration;
+    return new Entry(removalCount, context.getNowNanos() + duration.toNanos());
   }
 }

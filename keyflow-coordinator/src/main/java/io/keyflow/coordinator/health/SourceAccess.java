@@ -71,8 +71,7 @@ public final class SourceAccess implements LeaderComponent {
   /** Returns, by source, the incarnations that the next assignment should give no splits. */
   public Map<String, Set<Long>> getExcludedIncarnations() {
     return Stream.concat(
-            observations.keySet().stream()
-                .filter(reader -> isExcluded(reader) || isFailingWithoutSplits(reader)),
+            observations.keySet().stream().filter(this::isUnavailable),
             context.getMetadata().getJob().getSourcesList().stream()
                 .flatMap(source -> listDegradedReaders(source).stream()))
         .collect(
@@ -107,8 +106,7 @@ public final class SourceAccess implements LeaderComponent {
         reasons.add("take the splits of source '%s' from degraded machines".formatted(source));
       }
       IntSummaryStatistics splitCounts =
-          membership.getMembers().stream()
-              .filter(membership::isOwner)
+          membership.listOwners().stream()
               .map(member -> new Reader(source, member))
               .filter(reader -> !isExcluded(reader) && !degraded.contains(reader))
               .mapToInt(this::countSplits)
@@ -179,16 +177,10 @@ public final class SourceAccess implements LeaderComponent {
             .map(worker -> new Reader(source, worker))
             .collect(Collectors.toSet());
     boolean hasOtherReader =
-        !degraded.isEmpty()
-            && membership.getMembers().stream()
-                .filter(member -> membership.isOwner(member) && !member.isSuspected())
-                .map(member -> new Reader(source, member))
-                .anyMatch(
-                    reader ->
-                        !degraded.contains(reader)
-                            && !isExcluded(reader)
-                            && !(observations.containsKey(reader)
-                                && isFailingWithoutSplits(reader)));
+        membership.getMembers().stream()
+            .filter(member -> membership.isOwner(member) && !member.isSuspected())
+            .map(member -> new Reader(source, member))
+            .anyMatch(reader -> !degraded.contains(reader) && !isUnavailable(reader));
     return hasOtherReader ? degraded : Set.of();
   }
 
@@ -294,12 +286,14 @@ public final class SourceAccess implements LeaderComponent {
     return exclusion != null && exclusion.isActive;
   }
 
-  /** Such a worker gets no splits in a running job, even before its failure has lasted. */
-  private boolean isFailingWithoutSplits(Reader reader) {
-    return getObservation(reader).isFailure()
-        && witnesses.containsKey(reader.source())
-        && !membership.getMembers().isEmpty()
-        && countSplits(reader) == 0;
+  /** A failing worker without splits gets none in a running job, even before its failure lasts. */
+  private boolean isUnavailable(Reader reader) {
+    return isExcluded(reader)
+        || (observations.containsKey(reader)
+            && getObservation(reader).isFailure()
+            && witnesses.containsKey(reader.source())
+            && !membership.getMembers().isEmpty()
+            && countSplits(reader) == 0);
   }
 
   private AccessObservation getObservation(Reader reader) {

@@ -53,7 +53,7 @@ final class StragglerDetector {
     return machines;
   }
 
-  /** Returns the degraded machines, then the slow workers, each with the longest-lasting first. */
+  /** Returns the machines that are due for a drain and the slow workers, oldest first. */
   List<Straggler> findStragglers(List<MemberLoad> members, boolean isCaughtUp, long nowNanos) {
     if (!isCaughtUp) {
       caughtUpSinceNanos = nowNanos;
@@ -99,9 +99,7 @@ final class StragglerDetector {
             new Straggler(load.incarnation(), false, evidence, history.getPeriodStartNanos()));
       }
     }
-    stragglers.sort(
-        Comparator.comparing((Straggler straggler) -> !straggler.isWholeMachine())
-            .thenComparingLong(Straggler::sinceNanos));
+    stragglers.sort(Comparator.comparingLong(Straggler::sinceNanos));
     return stragglers;
   }
 

@@ -60,6 +60,14 @@ final class DetectionTimeouts {
     return config.suspicionTimeout().toNanos();
   }
 
+  /** Returns the shortest silence above {@code silenceNanos} that has an effect, or else 0. */
+  long findNextTimeoutNanos(long silenceNanos) {
+    long suspicionNanos = getSuspicionTimeoutNanos();
+    long nextNanos = silenceNanos < suspicionNanos ? suspicionNanos : evictionTimeoutNanos;
+    nextNanos = silenceNanos < probeDelayNanos ? Math.min(nextNanos, probeDelayNanos) : nextNanos;
+    return silenceNanos < nextNanos ? nextNanos : 0;
+  }
+
   long getControlStallTimeoutMillis() {
     return config.unhealthyTimeout().toMillis();
   }

@@ -5,6 +5,7 @@ import static java.util.stream.Collectors.toSet;
 import io.keyflow.coordinator.lease.HeartbeatSession;
 import io.keyflow.protocol.NodeAddress;
 import io.keyflow.protocol.control.WorkerDescriptor;
+import io.keyflow.runtime.Clock;
 import io.keyflow.runtime.NodeEnvironment;
 import io.keyflow.runtime.Scheduler;
 import io.keyflow.runtime.config.RecoveryConfig;
@@ -32,10 +33,9 @@ public final class FailureDetector {
   private static final long MIN_UPDATE_INTERVAL_NANOS = Duration.ofMillis(2).toNanos();
 
   private static final long MIN_STALL_NANOS = Duration.ofMillis(20).toNanos();
-  private static final long EXPIRY_NANOS = Duration.ofSeconds(60).toNanos();
 
-  private final NodeEnvironment environment;
-  private final Transport transport;
+  private final Clock clock;
+  private final RouteTester routeTester;
   private final Scheduler scheduler;
   private final RecoveryConfig config;
   private final Duration renewalInterval;
@@ -53,8 +53,8 @@ public final class FailureDetector {
       RecoveryConfig config,
       Duration renewalInterval,
       Runnable stateListener) {
-    this.environment = environment;
-    this.transport = transport;
+    this.clock = environment.getClock();
+    this.routeTester = new RouteTester(environment, transport, scheduler);
     this.scheduler = scheduler;
     this.config = config;
     this.renewalInterval = renewalInterval;
@@ -71,20 +71,13 @@ public final class FailureDetector {
     if (known != null) {
       return known;
     }
-    var route =
-        new ProbeRoute(
-            environment,
-            transport,
-            scheduler,
-            new NodeAddress(worker.getHost(), worker.getPort()),
-            () -> workers.containsKey(incarnation));
     DetectionTimeouts timeouts =
         timeoutsByMachine.computeIfAbsent(
             worker.getMachine(), _ -> new DetectionTimeouts(config, renewalInterval));
-    var added = new WorkerLiveness(timeouts, route, getNowNanos());
+    var added = new WorkerLiveness(timeouts, clock.getElapsedNanos());
     workers.put(incarnation, added);
-    route.testRoute();
-    requestUpdateAt(getNowNanos() + MAX_UPDATE_INTERVAL_NANOS);
+    routeTester.testRoute(new NodeAddress(worker.getHost(), worker.getPort()), added, 1);
+    requestUpdateAt(clock.getElapsedNanos() + MAX_UPDATE_INTERVAL_NANOS);
     return added;
   }
 
@@ -93,7 +86,7 @@ public final class FailureDetector {
       WorkerDescriptor worker, Supplier<HeartbeatSession.Receipt> heartbeats) {
     WorkerLiveness liveness = trackWorker(worker);
     liveness.setHeartbeatSource(heartbeats);
-    if (liveness.recordMessage(getNowNanos())) {
+    if (liveness.recordMessage(clock.getElapsedNanos())) {
       stateListener.run();
     }
   }
@@ -113,7 +106,7 @@ public final class FailureDetector {
     WorkerLiveness liveness = workers.get(incarnation);
     if (liveness != null) {
       liveness.recordDisconnection();
-      requestUpdateAt(getNowNanos());
+      requestUpdateAt(clock.getElapsedNanos());
     }
   }
 
@@ -144,7 +137,7 @@ public final class FailureDetector {
   }
 
   private void updateStates() {
-    long startNanos = getNowNanos();
+    long startNanos = clock.getElapsedNanos();
     long stallNanos = startNanos - nextUpdateNanos;
     long nextNanos = startNanos + MAX_UPDATE_INTERVAL_NANOS;
     boolean hasChanged = false;
@@ -157,9 +150,7 @@ public final class FailureDetector {
         liveness.discountStall(stallNanos, startNanos);
       }
       hasChanged |= liveness.updateState(startNanos);
-      if (liveness.getState().isFailed()
-          && startNanos - liveness.getStateChangeNanos() > EXPIRY_NANOS) {
-        liveness.discardProbes();
+      if (liveness.expireIfDue(startNanos)) {
         iterator.remove();
       } else {
         nextNanos = Math.min(nextNanos, liveness.getNextUpdateNanos(startNanos));
@@ -183,11 +174,8 @@ public final class FailureDetector {
       timer.cancel();
       timer =
           scheduler.schedule(
-              Duration.ofNanos(Math.max(0, deadlineNanos - getNowNanos())), this::updateStates);
+              Duration.ofNanos(Math.max(0, deadlineNanos - clock.getElapsedNanos())),
+              this::updateStates);
     }
-  }
-
-  private long getNowNanos() {
-    return environment.getClock().getElapsedNanos();
   }
 }

@@ -1,5 +1,6 @@
 package io.keyflow.coordinator.liveness;
 
+import io.keyflow.runtime.transport.PortProbe;
 import io.keyflow.coordinator.lease.HeartbeatSession;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
@@ -24,20 +25,22 @@ public final class WorkerLiveness {
 
   private static final long REPEATED_PROBE_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
 
+  private static final long EXPIRY_NANOS = TimeUnit.SECONDS.toNanos(60);
+
   private final DetectionTimeouts timeouts;
-  private final ProbeRoute route;
+  private PortProbe.@Nullable Target probeTarget;
   private LivenessState state = LivenessState.RESPONSIVE;
   private @Nullable ProbeSeries probes;
   private Supplier<HeartbeatSession.Receipt> heartbeatSource = () -> HeartbeatSession.Receipt.NONE;
   private long silenceStartNanos;
   private long stateChangeNanos;
   private long heartbeatSequence;
+  private boolean isExpired;
   private boolean isDisconnected;
   private boolean hasAcceptedProbe;
 
-  WorkerLiveness(DetectionTimeouts timeouts, ProbeRoute route, long nowNanos) {
+  WorkerLiveness(DetectionTimeouts timeouts, long nowNanos) {
     this.timeouts = timeouts;
-    this.route = route;
     this.silenceStartNanos = nowNanos;
     this.stateChangeNanos = nowNanos;
   }
@@ -137,8 +140,8 @@ public final class WorkerLiveness {
 
   /** Sends and reads probes, and returns whether the state has changed. */
   boolean updateState(long nowNanos) {
-    if (isProbeDue(nowNanos)) {
-      probes = route.findTarget().map(target -> new ProbeSeries(target, nowNanos)).orElse(null);
+    if (probeTarget != null && isProbeDue(nowNanos)) {
+      probes = new ProbeSeries(probeTarget, nowNanos);
     }
     if (probes != null) {
       probes.pollProbes(nowNanos, timeouts.getProbeIntervalNanos());
@@ -164,22 +167,32 @@ public final class WorkerLiveness {
       long lossNanos = probes.getStartNanos() + timeouts.getProbeTimeoutNanos();
       nextNanos = lossNanos > nowNanos ? Math.min(nextNanos, lossNanos) : nextNanos;
     }
-    nextNanos = Math.min(nextNanos, findDeadlineNanos(timeouts.getProbeDelayNanos(), nowNanos));
-    nextNanos =
-        Math.min(nextNanos, findDeadlineNanos(timeouts.getSuspicionTimeoutNanos(), nowNanos));
-    return Math.min(nextNanos, findDeadlineNanos(timeouts.getEvictionTimeoutNanos(), nowNanos));
+    long timeoutNanos = timeouts.findNextTimeoutNanos(nowNanos - silenceStartNanos);
+    return timeoutNanos == 0 ? nextNanos : Math.min(nextNanos, silenceStartNanos + timeoutNanos);
   }
 
-  void discardProbes() {
+  /** Returns whether the worker has failed so long ago that it is no longer tracked. */
+  boolean expireIfDue(long nowNanos) {
+    isExpired = state.isFailed() && nowNanos - stateChangeNanos > EXPIRY_NANOS;
+    if (isExpired) {
+      discardProbes();
+    }
+    return isExpired;
+  }
+
+  boolean isExpired() {
+    return isExpired;
+  }
+
+  void setProbeTarget(PortProbe.Target target) {
+    probeTarget = target;
+  }
+
+  private void discardProbes() {
     if (probes != null) {
       probes.closeProbes();
       probes = null;
     }
-  }
-
-  private long findDeadlineNanos(long timeoutNanos, long nowNanos) {
-    long deadlineNanos = silenceStartNanos + timeoutNanos;
-    return deadlineNanos > nowNanos ? deadlineNanos : Long.MAX_VALUE;
   }
 
   private boolean isProbeDue(long nowNanos) {

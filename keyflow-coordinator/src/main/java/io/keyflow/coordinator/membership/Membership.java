@@ -95,6 +95,19 @@ public final class Membership implements LeaderComponent {
     return members.stream().allMatch(member -> member.getTerminationEvidence().isPresent());
   }
 
+  /** Returns the job's state as a fraction of the capacity of {@code workers} (L6). */
+  public double computeMemoryUsage(List<WorkerSession> workers) {
+    double stateBytes =
+        listOwners().stream()
+            .mapToDouble(owner -> (double) owner.getStatistics().getStateBytes())
+            .sum();
+    return stateBytes
+        / workers.stream()
+            .mapToDouble(WorkerSession::getStateCapacityBytes)
+            .map(bytes -> bytes == 0 ? Double.POSITIVE_INFINITY : bytes)
+            .sum();
+  }
+
   public List<WorkerSession> listOwners() {
     return members.stream().filter(this::isOwner).toList();
   }
