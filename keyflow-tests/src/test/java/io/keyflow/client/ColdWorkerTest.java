@@ -33,7 +33,6 @@ class ColdWorkerTest implements QueryTransport, QueryListener {
   private int answerCount;
 
   @Test
-  @ExpectedFailure(bug = "112", message = "answers in the fifth second")
   void getsAnswersOnceTheWorkerKeepsUp() {
     var router =
         new QueryRouter(
@@ -45,7 +44,7 @@ class ColdWorkerTest implements QueryTransport, QueryListener {
 
     sendQueries(router, 200);
 
-    assertThat(answerCount).as("answers in the fifth second").isPositive();
+    assertThat(answerCount).as("answers in the fifth second").isGreaterThan(100);
   }
 
   @Override

@@ -1,5 +1,6 @@
 package io.keyflow.client.router;
 
+import java.util.Deque;
 import io.keyflow.client.router.PendingQuery.KeyRead;
 import io.keyflow.routing.Endpoint;
 import io.keyflow.routing.LocationTable;
@@ -22,10 +23,16 @@ import org.jspecify.annotations.Nullable;
  * status watch until the worker reports that it is ready in the attempt of the client's table. A
  * recovering worker answers for some keys (R4), so it still gets new reads until it has refused
  * many in succession. A recovery therefore adds a few messages per worker, however many reads wait.
+ *
+ * <p>A worker answers in order, so a backlog that outlasts the timeout would make every later read
+ * expire too. Once a read has expired in flight, the queue therefore sends few at a time, the newest
+ * first, and one more for each timely answer.
  */
 final class WorkerQueue {
   /** Bounds how long a large batch delays other reads on a shared connection. */
   private static final int MAX_IN_FLIGHT_COUNT = 1_024;
+
+  private static final int MIN_IN_FLIGHT_LIMIT = 32;
 
   private static final int MAX_SUCCESSIVE_REFUSAL_COUNT = 32;
   private static final long MAX_BACKOFF_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
@@ -39,7 +46,7 @@ final class WorkerQueue {
   private final QueryRouter router;
   private final RouterEnvironment environment;
   private final Backoff backoff;
-  private final Queue<KeyRead> waiting = new ArrayDeque<>(1);
+  private final Deque<KeyRead> waiting = new ArrayDeque<>(1);
   private final Queue<KeyRead> suspended = new ArrayDeque<>(0);
   private final Set<Request> inFlight = new LinkedHashSet<>(2);
 
@@ -48,6 +55,11 @@ final class WorkerQueue {
 
   /** How many more reads the worker may refuse while the queue is suspended. */
   private int remainingRefusalCount = MAX_SUCCESSIVE_REFUSAL_COUNT;
+
+  private int inFlightLimit = MAX_IN_FLIGHT_COUNT;
+
+  /** Reads of ended queries that the worker has yet to reply to. */
+  private int abandonedCount;
 
   private boolean progressedSinceCheck = true;
   private String delayCause = "has not replied";
@@ -83,7 +95,17 @@ final class WorkerQueue {
   /** Removes and returns the matching reads. Replies to those in flight are ignored. */
   List<KeyRead> removeReads(Predicate<KeyRead> condition) {
     List<KeyRead> removed = new ArrayList<>();
-    inFlight.removeIf(request -> condition.test(request.read) && removed.add(request.read));
+    inFlight.removeIf(request -> {
+          if (!condition.test(request.read)) {
+            return false;
+          }
+          if (request.read.isAbandoned()) {
+            request.isAbandoned = true;
+            abandonedCount++;
+            inFlightLimit = MIN_IN_FLIGHT_LIMIT;
+          }
+          return removed.add(request.read);
+        });
     suspended.removeIf(read -> condition.test(read) && removed.add(read));
     waiting.removeIf(read -> condition.test(read) && removed.add(read));
     sendWaitingReads();
@@ -106,8 +128,10 @@ final class WorkerQueue {
   }
 
   private void sendWaitingReads() {
-    while (inFlight.size() < (watch == null ? MAX_IN_FLIGHT_COUNT : remainingRefusalCount)) {
-      KeyRead read = watch == null && !suspended.isEmpty() ? suspended.remove() : waiting.poll();
+    while (watch == null
+        ? inFlight.isEmpty() || inFlight.size() + abandonedCount < inFlightLimit
+        : inFlight.size() < remainingRefusalCount) {
+      KeyRead read = watch == null && !suspended.isEmpty() ? suspended.remove() : pollWaitingRead();
       if (read == null) {
         return;
       }
@@ -124,6 +148,10 @@ final class WorkerQueue {
                 request);
       }
     }
+  }
+
+  private @Nullable KeyRead pollWaitingRead() {
+    return inFlightLimit < MAX_IN_FLIGHT_COUNT ? waiting.pollLast() : waiting.pollFirst();
   }
 
   private void suspendWith(KeyRead read, String cause, boolean mayAnswerOtherKeys) {
@@ -149,19 +177,33 @@ final class WorkerQueue {
 
   private final class Request implements QueryTransport.ReadListener {
     private final KeyRead read;
+    private boolean isAbandoned;
 
     Request(KeyRead read) {
       this.read = read;
     }
 
+    /** Ends the request, and returns whether its reply is still needed. */
+    private boolean endRequest() {
+      if (isAbandoned) {
+        isAbandoned = false;
+        abandonedCount--;
+        sendWaitingReads();
+      }
+      return inFlight.remove(this);
+    }
+
     @Override
     public void onAnswer(Envelope envelope) {
-      if (!inFlight.remove(this)) {
+      if (!endRequest()) {
         return;
       }
       if (envelope.getAttempt() < router.getHighestAttempt()) {
         suspendWith(read, "answered from the superseded attempt " + envelope.getAttempt(), false);
         return;
+      }
+      if (inFlightLimit < MAX_IN_FLIGHT_COUNT && !read.isAbandoned()) {
+        inFlightLimit++;
       }
       progressedSinceCheck = true;
       remainingRefusalCount = MAX_SUCCESSIVE_REFUSAL_COUNT;
@@ -172,7 +214,7 @@ final class WorkerQueue {
 
     @Override
     public void onRefusal(NodeStatus status) {
-      if (inFlight.remove(this)) {
+      if (endRequest()) {
         suspendWith(read, describeStatus(status), status.state() == NodeStatus.State.RECOVERING);
       }
       router.onWorkerStatus(address, status);
@@ -180,7 +222,7 @@ final class WorkerQueue {
 
     @Override
     public void onFailure(String cause, boolean retryable) {
-      if (!inFlight.remove(this)) {
+      if (!endRequest()) {
         return;
       }
       if (retryable) {
