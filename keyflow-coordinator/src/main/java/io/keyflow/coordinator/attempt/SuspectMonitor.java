@@ -96,17 +96,19 @@ final class SuspectMonitor {
                 .anyMatch(member -> !member.isConnected() && !member.isSuspected()))) {
       return false; // A new leader does not know yet whether this member has survived.
     }
+    List<EvictionTable.Suspect> suspects =
+        membership.getSuspects().stream().map(suspect -> describeSuspect(suspect, nowNanos)).toList();
+    // A plan takes time, and decides nothing before the first timeout.
+    boolean needsStore =
+        suspects.stream().anyMatch(suspect -> suspect.hasTimedOut() || suspect.evidence() == Evidence.ENDED)
+            && !canPromote.getAsBoolean();
     Duration delay =
         table.computeEvictionDelay(
-            membership.getSuspects().stream()
-                .map(suspect -> describeSuspect(suspect, nowNanos))
-                .toList(),
+            suspects,
             new EvictionTable.Situation(
                 isJobStarting(),
                 ReplicaIndex.isCurrent(context.getMetadata()),
-                paused.isEmpty() || canPromote.getAsBoolean()
-                    ? Replacement.BACKUPS
-                    : checkFallback(paused),
+                needsStore ? checkFallback(paused) : Replacement.BACKUPS,
                 2 * memberCount < peakMemberCount,
                 Duration.ofNanos(nowNanos - majoritySilenceNanos),
                 Duration.ofNanos(nowNanos - wideFaultNanos)));
@@ -148,7 +150,7 @@ final class SuspectMonitor {
    */
   private Replacement checkFallback(List<WorkerSession> paused) {
     long startNanos =
-        paused.stream().mapToLong(WorkerSession::getSilenceStartNanos).min().orElseThrow();
+        paused.stream().mapToLong(WorkerSession::getSilenceStartNanos).reduce(context.getNowNanos(), Math::min);
     Duration checkDelay = table.getPauseTimeout(Replacement.STORE).minus(MAX_SOURCE_CHECK_AGE);
     if (context.getLoop().hasElapsed(startNanos, checkDelay)) {
       discoveries.forEach(discovery -> discovery.scheduleDiscovery(SOURCE_CHECK_INTERVAL));

@@ -112,6 +112,20 @@ class PausedWorkerScenarioTest extends SimulationScenario {
   }
 
   @Test
+  void promotesABackupWhoseMachineFreezesBrieflyWhileItsOwnerIsLost() {
+    startCluster(6);
+    SimulatedWorker owner = cluster.getMembers().getFirst();
+    int backupMachineIndex = cluster.getBackups(owner).getFirst().getMachineIndex();
+
+    owner.getProcess().loseMachine();
+    events.runFor(Duration.ofMillis(140));
+    new FaultInjector(cluster).freezeMachine(backupMachineIndex, Duration.ofMillis(240));
+
+    assertThat(driver.waitUntilServing(2)).isLessThan(Duration.ofSeconds(1));
+    assertThat(driver.getStatus().restoredCheckpointKind()).isEqualTo(CheckpointKind.REPLICATED);
+  }
+
+  @Test
   void namesThePausedWorkersForWhichItWaits() {
     startCluster(6);
 

@@ -1,5 +1,6 @@
 package io.keyflow.tests.simulation;
 
+import io.keyflow.tests.simulation.fault.FaultInjector;
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -98,6 +99,18 @@ class RedundancyScenarioTest extends SimulationScenario {
 
     assertThat(cluster.getEventCount("handoff_cancelled")).isOne();
     assertNoRollback();
+  }
+
+  @Test
+  void continuesAJoinThroughABriefSuspicion() {
+    startProtected(3, 1);
+    cluster.startWorker(3);
+    runAtFirstHandoff(() -> new FaultInjector(cluster).freezeMachine(1, ofMillis(240)));
+
+    driver.waitUntil(() -> "the join", () -> cluster.getMembers().size() == 4);
+
+    assertThat(cluster.getEventCount("worker_suspected")).isPositive();
+    assertThat(cluster.getEventCount("handoff_cancelled")).isZero();
   }
 
   /** S3. */
