@@ -15,7 +15,6 @@ import io.keyflow.routing.KeyGroups;
 import io.keyflow.routing.LocationTable;
 import io.keyflow.routing.NodeStatus;
 import io.keyflow.routing.WorkerLocation;
-import io.keyflow.testsupport.ExpectedFailure;
 import io.keyflow.testsupport.runtime.EventQueue;
 import java.time.Duration;
 import java.util.List;

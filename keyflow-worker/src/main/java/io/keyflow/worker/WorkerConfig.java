@@ -51,7 +51,7 @@ public record WorkerConfig(
     @Setting(
             defaultValue = "5s",
             description =
-                "Before a new worker joins a running job, it runs the job's functions on recent input and empty state for this long, queries that state through a temporary loopback port, and discards the results. Without that, its first answers are late until its code is compiled. A worker without partitions does the same with the decoder. 0s disables both.")
+                "Before a new worker joins a running job, it runs the job's functions on recent input and empty state for this long, queries that state through a temporary loopback port, and discards the results. It takes up to four times as long until 10,000 queries have run. Without that, its first answers are late until its code is compiled. A worker without partitions does the same with the decoder. 0s disables both.")
         Duration warmUpDuration,
     @Setting(
             defaultValue = "10s",

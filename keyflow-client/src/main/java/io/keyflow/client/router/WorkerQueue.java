@@ -1,12 +1,12 @@
 package io.keyflow.client.router;
 
-import java.util.Deque;
 import io.keyflow.client.router.PendingQuery.KeyRead;
 import io.keyflow.routing.Endpoint;
 import io.keyflow.routing.LocationTable;
 import io.keyflow.routing.NodeStatus;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Deque;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
@@ -25,8 +25,8 @@ import org.jspecify.annotations.Nullable;
  * many in succession. A recovery therefore adds a few messages per worker, however many reads wait.
  *
  * <p>A worker answers in order, so a backlog that outlasts the timeout would make every later read
- * expire too. Once a read has expired in flight, the queue therefore sends few at a time, the newest
- * first, and one more for each timely answer.
+ * expire too. Once a read has expired in flight, the queue therefore sends few at a time, the
+ * newest first, and one more for each timely answer.
  */
 final class WorkerQueue {
   /** Bounds how long a large batch delays other reads on a shared connection. */
@@ -95,7 +95,8 @@ final class WorkerQueue {
   /** Removes and returns the matching reads. Replies to those in flight are ignored. */
   List<KeyRead> removeReads(Predicate<KeyRead> condition) {
     List<KeyRead> removed = new ArrayList<>();
-    inFlight.removeIf(request -> {
+    inFlight.removeIf(
+        request -> {
           if (!condition.test(request.read)) {
             return false;
           }

@@ -1,6 +1,5 @@
 package io.keyflow.coordinator.attempt;
 
-import io.keyflow.protocol.metadata.Handoff.Phase;
 import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.joining;
 import static java.util.stream.Collectors.toCollection;
@@ -24,6 +23,7 @@ import io.keyflow.protocol.control.WaitCondition;
 import io.keyflow.protocol.control.WorkerAssignment;
 import io.keyflow.protocol.id.AttemptId;
 import io.keyflow.protocol.manifest.JobDescriptor;
+import io.keyflow.protocol.metadata.Handoff.Phase;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;

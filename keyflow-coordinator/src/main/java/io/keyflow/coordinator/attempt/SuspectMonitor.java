@@ -97,10 +97,13 @@ final class SuspectMonitor {
       return false; // A new leader does not know yet whether this member has survived.
     }
     List<EvictionTable.Suspect> suspects =
-        membership.getSuspects().stream().map(suspect -> describeSuspect(suspect, nowNanos)).toList();
+        membership.getSuspects().stream()
+            .map(suspect -> describeSuspect(suspect, nowNanos))
+            .toList();
     // A plan takes time, and decides nothing before the first timeout.
     boolean needsStore =
-        suspects.stream().anyMatch(suspect -> suspect.hasTimedOut() || suspect.evidence() == Evidence.ENDED)
+        suspects.stream()
+                .anyMatch(suspect -> suspect.hasTimedOut() || suspect.evidence() == Evidence.ENDED)
             && !canPromote.getAsBoolean();
     Duration delay =
         table.computeEvictionDelay(
@@ -150,7 +153,9 @@ final class SuspectMonitor {
    */
   private Replacement checkFallback(List<WorkerSession> paused) {
     long startNanos =
-        paused.stream().mapToLong(WorkerSession::getSilenceStartNanos).reduce(context.getNowNanos(), Math::min);
+        paused.stream()
+            .mapToLong(WorkerSession::getSilenceStartNanos)
+            .reduce(context.getNowNanos(), Math::min);
     Duration checkDelay = table.getPauseTimeout(Replacement.STORE).minus(MAX_SOURCE_CHECK_AGE);
     if (context.getLoop().hasElapsed(startNanos, checkDelay)) {
       discoveries.forEach(discovery -> discovery.scheduleDiscovery(SOURCE_CHECK_INTERVAL));

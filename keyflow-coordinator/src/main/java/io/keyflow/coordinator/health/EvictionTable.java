@@ -74,7 +74,9 @@ public record EvictionTable(RecoveryConfig config) {
       if (!suspect.isConfirmed() || situation.sinceMajoritySilence().isZero()) {
         // The fault may be the leader's or the network's.
         vetoDelay = max(vetoDelay, delay);
-      } else if (wouldDiscardCopies && suspect.evidence() != Evidence.ENDED && !suspect.hasTimedOut()) {
+      } else if (wouldDiscardCopies
+          && suspect.evidence() != Evidence.ENDED
+          && !suspect.hasTimedOut()) {
         // A short silence must not turn another member's loss into a fallback.
         vetoDelay = max(vetoDelay, getPauseTimeout(Replacement.STORE).minus(longestSilence));
       }

@@ -1,7 +1,7 @@
 package io.keyflow.coordinator.liveness;
 
-import io.keyflow.runtime.transport.PortProbe;
 import io.keyflow.coordinator.lease.HeartbeatSession;
+import io.keyflow.runtime.transport.PortProbe;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;

@@ -1,12 +1,17 @@
 package io.keyflow.tests.simulation;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.keyflow.bench.chaos.AvailabilityLimit;
 import io.keyflow.bench.chaos.AvailabilityRecord;
+import io.keyflow.query.backend.BackendReader;
+import io.keyflow.query.backend.ReadResult;
+import io.keyflow.routing.KeyGroups;
 import io.keyflow.tests.simulation.cluster.SimulatedAvailabilityProbe;
 import io.keyflow.tests.simulation.cluster.SimulatedWorker;
 import io.keyflow.testsupport.ExpectedFailure;
+import io.keyflow.worker.serving.WarmUpServing;
 import java.time.Duration;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
@@ -18,6 +23,7 @@ import org.junit.jupiter.api.Test;
  */
 class OverloadScenarioTest extends SimulationScenario {
   private static final int WORKER_COUNT = 4;
+  private static final int COLD_READ_COUNT = 500;
   private static final Duration RESTART_LIMIT = Duration.ofSeconds(30);
 
   @Test
@@ -25,11 +31,8 @@ class OverloadScenarioTest extends SimulationScenario {
     assertThat(measureRestart(Duration.ofSeconds(25), _ -> {})).isLessThan(RESTART_LIMIT);
   }
 
-  /** No key is served before all input that arrived during the start has been replayed. */
+  /** The catch-up marker does not wait for the input that arrived during the start. */
   @Test
-  @ExpectedFailure(
-      bug = "restart-on-saturated-cores",
-      message = "time until the restarted job serves")
   void servesWithinTheLimitAfterARestartOnSaturatedCores() {
     Duration restartTime =
         measureRestart(
@@ -58,11 +61,8 @@ class OverloadScenarioTest extends SimulationScenario {
     assertThat(observeJoin(Duration.ZERO).violation()).isEmpty();
   }
 
-  /** The handoff does not depend on whether the new owner can answer its share of the queries. */
+  /** The worker's reads are slow for twice as long as its warm-up would take on idle cores. */
   @Test
-  @ExpectedFailure(
-      bug = "join-on-saturated-cores",
-      message = "violation of the limit during the join")
   void refusesNoKeyAtTheJoinOfAColdWorkerOnSaturatedCores() {
     assertThat(observeJoin(Duration.ofMillis(20)).violation())
         .as("violation of the limit during the join")
@@ -87,11 +87,37 @@ class OverloadScenarioTest extends SimulationScenario {
     return Duration.ofNanos(events.getNowNanos() - startNanos);
   }
 
+  /** The worker's query cost ends with the compilation of that path, after enough reads. */
+  private static void queryWarmUp(
+      SimulatedWorker worker, WarmUpServing warmUp, Duration queryCost) {
+    byte[] key = "absent".getBytes(UTF_8);
+    BackendReader reader = warmUp.getBackend().createReader();
+    worker
+        .getProcess()
+        .createScheduler("query-warm-up")
+        .scheduleRepeatedly(
+            Duration.ofMillis(1),
+            () -> {
+              for (int index = 0; index < 4; index++) {
+                var _ =
+                    reader.read(0, KeyGroups.getKeyGroup(key), key, key.length, new ReadResult());
+                if (warmUp.getQueryCount() < COLD_READ_COUNT) {
+                  worker.getProcess().getClock().addTaskCost(queryCost);
+                } else {
+                  worker.setQueryCost(Duration.ZERO);
+                }
+              }
+            });
+  }
+
   private AvailabilityRecord.Result observeJoin(Duration queryCost) {
     startCluster(1);
     var probe = new SimulatedAvailabilityProbe(cluster, cluster.getProducer().getKeys());
     cluster.startWorker(1);
     getWorker(1).setQueryCost(queryCost);
+    getWorker(1)
+        .getController()
+        .setWarmUpQueryStarter(warmUp -> queryWarmUp(getWorker(1), warmUp, queryCost));
     driver.waitUntilServing(2);
     runForSeconds(5);
     getWorker(1).setQueryCost(Duration.ZERO);

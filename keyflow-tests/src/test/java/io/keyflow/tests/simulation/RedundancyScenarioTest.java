@@ -1,6 +1,5 @@
 package io.keyflow.tests.simulation;
 
-import io.keyflow.tests.simulation.fault.FaultInjector;
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -9,6 +8,7 @@ import io.keyflow.coordinator.status.ClusterStatus;
 import io.keyflow.coordinator.status.CoordinatorStatus;
 import io.keyflow.tests.simulation.cluster.ClusterSpec;
 import io.keyflow.tests.simulation.cluster.SimulatedWorker;
+import io.keyflow.tests.simulation.fault.FaultInjector;
 import io.keyflow.tests.simulation.workload.JobShape;
 import io.keyflow.testsupport.runtime.SimulatedProcess;
 import java.util.List;

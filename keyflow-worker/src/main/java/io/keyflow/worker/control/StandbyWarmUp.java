@@ -32,6 +32,14 @@ final class StandbyWarmUp {
 
   private static final Duration KEY_SAMPLE_INTERVAL = Duration.ofMillis(100);
 
+  /** The JVM compiles a method after so many calls, however long a busy machine takes for them. */
+  private static final long MIN_QUERY_COUNT = 10_000;
+
+  private static final int MAX_EXTENSION_COUNT = 12;
+
+  /** One extension takes this part of {@code worker.warm-up-duration}. */
+  private static final int EXTENSIONS_PER_DURATION = 4;
+
   private final Clock clock;
 
   private final Scheduler scheduler;
@@ -87,16 +95,28 @@ final class StandbyWarmUp {
             dataflow,
             LocationTables.createTable(
                 "warm-up", epoch.value(), plan.assignment(), Registry.getDefaultInstance()),
-            settings.warmUpDuration());
+            settings
+                .warmUpDuration()
+                .multipliedBy(1 + MAX_EXTENSION_COUNT / EXTENSIONS_PER_DURATION));
     queryStarter.accept(serving);
     refreshKeySamples();
-    endTimer =
-        scheduler.schedule(
-            settings.warmUpDuration(),
-            () -> {
-              cancelWarmUp();
-              onFinished.run();
-            });
+    endTimer = scheduler.schedule(settings.warmUpDuration(), () -> endIfWarm(0, 0, onFinished));
+  }
+
+  /** Extends the warm-up while its queries continue, and are too few to compile their path. */
+  private void endIfWarm(int extensionCount, long previousQueryCount, Runnable onFinished) {
+    long queryCount = serving == null ? 0 : serving.getQueryCount();
+    if (queryCount > previousQueryCount
+        && queryCount < MIN_QUERY_COUNT
+        && extensionCount < MAX_EXTENSION_COUNT) {
+      endTimer =
+          scheduler.schedule(
+              settings.warmUpDuration().dividedBy(EXTENSIONS_PER_DURATION),
+              () -> endIfWarm(extensionCount + 1, queryCount, onFinished));
+    } else {
+      cancelWarmUp();
+      onFinished.run();
+    }
   }
 
   /** Delays the warm-up while the worker lacks the job of the log. */

@@ -56,6 +56,10 @@ public final class WarmUpServing {
     return keySamples;
   }
 
+  public long getQueryCount() {
+    return serving.getAnsweredQueryCount() + serving.getRefusedQueryCount();
+  }
+
   public void refreshKeySamples() {
     List<String> keys = dataflow.drainKeySamples();
     if (!keys.isEmpty()) {

@@ -52,6 +52,9 @@ final class SourceEpoch<T> {
   /** A seek discards fetched records, so a replay that ends within this time causes none. */
   private static final long MAX_SHARED_REPLAY_NANOS = 1_000_000_000;
 
+  /** Longer than the input of an ordinary recovery or fallback has waited. */
+  private static final long MIN_OUTAGE_BACKLOG_NANOS = 10_000_000_000L;
+
   private static final long MAX_PROGRESS_INTERVAL_NANOS = 500_000_000;
 
   private final SourceTask<T> task;
@@ -270,6 +273,7 @@ final class SourceEpoch<T> {
    * has reached its positions, new input is limited to that of one queue, because its state would
    * take the memory that the replay needs (R2, L9). A backlog of new input also waits for this
    * task's own replay, because a reader may deliver all of it before another split's next record.
+   * The backlog of a long outage waits for the whole job's replay, whose markers it would delay.
    */
   private int @Nullable [] selectReplayingSplits() {
     if (output.getPauseRequest() == PauseRequest.NEW_INPUT && deferredSnapshot == null) {
@@ -282,9 +286,10 @@ final class SourceEpoch<T> {
     readsNewInput = catchUpIndexes.length < splits.size();
     long cutoffNanos = clock.getElapsedNanos() - MAX_SHARED_REPLAY_NANOS;
     boolean isReplayDelayed =
-        catchUpIndexes.length > 0
-            && positionedNanos < cutoffNanos
-            && catchUp.hasNewInputBacklog(cutoffNanos);
+        (catchUpIndexes.length > 0
+                && positionedNanos < cutoffNanos
+                && catchUp.hasNewInputBacklog(cutoffNanos))
+            || catchUp.hasNewInputBacklog(clock.getElapsedNanos() - MIN_OUTAGE_BACKLOG_NANOS);
     return isReplayDelayed
             || newInputBytes > epoch.memoryQuota().getMaxQueueBytes() / definition.taskCount()
         ? catchUpIndexes
