@@ -41,6 +41,10 @@ public class KeyedOperatorBenchmark {
   @Param({"15000", "750000"})
   public int itemCount;
 
+  /** The changes of the schema since the state was preloaded. Must be even. */
+  @Param("0")
+  public int conversionCount;
+
   @SuppressWarnings("NullAway.Init")
   private OperatorDriver driver;
 
@@ -72,6 +76,7 @@ public class KeyedOperatorBenchmark {
   public void preloadState() {
     driver = new OperatorDriver(workload, itemCount);
     driver.preloadItems();
+    driver.changeSchema(conversionCount);
     reader = driver.getOperator().createViewReader();
   }
 

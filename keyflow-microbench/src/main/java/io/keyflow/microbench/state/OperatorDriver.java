@@ -1,5 +1,13 @@
 package io.keyflow.microbench.state;
 
+import java.util.stream.Stream;
+import java.util.ArrayList;
+import java.util.List;
+import io.keyflow.operators.call.CallGuard;
+import io.keyflow.api.evolution.StateSchema.Conversion;
+import io.keyflow.api.evolution.StateSchema;
+import io.keyflow.api.evolution.StageSchema;
+import io.keyflow.api.codec.Schema;
 import io.keyflow.api.codec.ByteWriter;
 import io.keyflow.api.time.TimeDomain;
 import io.keyflow.operators.KeyedOperator;
@@ -23,11 +31,11 @@ final class OperatorDriver implements AutoCloseable {
   private final Workload workload;
   private final int itemCount;
   private final int keyGroupCount;
-  private final KeyedOperatorFactory<?> factory;
-  private final KeyedOperator operator;
   private final SplittableRandom random = new SplittableRandom();
   private final ByteWriter batch = new ByteWriter();
   private final RecordMetadata metadata = new RecordMetadata();
+  private KeyedOperatorFactory<?> factory;
+  private KeyedOperator operator;
   private long nowMillis = 1_799_370_000_000L;
   private long sequentialCount;
 
@@ -41,7 +49,7 @@ final class OperatorDriver implements AutoCloseable {
     this.workload = workload;
     this.itemCount = itemCount;
     factory = new KeyedOperatorFactory<>(workload.createStage(), random.nextLong());
-    operator = createOperator(factory);
+    operator = factory.createOperator(createOutput());
     operator.rollBack(0);
     for (int keyGroup = 0; keyGroup < keyGroupCount; keyGroup++) {
       operator.adoptKeyGroup(factory.createDetachedKeyGroup(keyGroup));
@@ -54,6 +62,33 @@ final class OperatorDriver implements AutoCloseable {
 
   KeyedOperator getOperator() {
     return operator;
+  }
+
+  /**
+   * Continues after jobs that have alternately added a field to each stored record and removed it.
+   * {@code conversionCount} must be even.
+   */
+  void changeSchema(int conversionCount) {
+    StageSchema schema = factory.getSchema();
+    List<StateSchema> states =
+        schema.states().stream().map(state -> addConversions(state, conversionCount)).toList();
+    factory = factory.createSuccessor(workload.createStage(), new StageSchema(schema.name(), states));
+    operator = factory.takeOver(operator, createOutput(), new CallGuard(), "");
+  }
+
+  private static StateSchema addConversions(StateSchema state, int conversionCount) {
+    Schema type = state.valueSchema();
+    List<Conversion> conversions = new ArrayList<>();
+    while (type.kind() == Schema.Kind.RECORD && conversions.size() < conversionCount) {
+      var extended =
+          new Schema(
+              type.kind(),
+              Stream.concat(type.names().stream(), Stream.of("added")).toList(),
+              Stream.concat(type.children().stream(), Stream.of(Schema.of(Schema.Kind.LONG))).toList());
+      conversions.addAll(List.of(new Conversion(type, extended), new Conversion(extended, type)));
+    }
+    return new StateSchema(
+        state.name(), state.kind(), state.keySchema(), type, state.maxLength(), List.of(), conversions, false);
   }
 
   /** Returns an item from a skewed distribution: a tenth of the items gets 46% of the events. */
@@ -119,9 +154,8 @@ final class OperatorDriver implements AutoCloseable {
     return KeyGroups.getKeyGroup(key, offset, length) % KEY_GROUP_COUNT;
   }
 
-  private static <O> KeyedOperator createOperator(KeyedOperatorFactory<O> factory) {
-    return factory.createOperator(
-        new OperatorOutput<O>() {
+  private static <O> OperatorOutput<O> createOutput() {
+    return new OperatorOutput<O>() {
           @Override
           public void emit(O value, RecordMetadata metadata) {
             throw new IllegalStateException("No workload has output");
@@ -156,6 +190,6 @@ final class OperatorDriver implements AutoCloseable {
           public boolean isFull() {
             return false;
           }
-        });
+        };
   }
 }

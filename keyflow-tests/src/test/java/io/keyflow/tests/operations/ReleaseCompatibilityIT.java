@@ -1,5 +1,6 @@
 package io.keyflow.tests.operations;
 
+import java.util.Map;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
@@ -103,6 +104,51 @@ class ReleaseCompatibilityIT {
       cluster.restartNodes(NodeRole.WORKER);
       awaitExactState(client);
     }
+  }
+
+  @Test
+  void restoresTheSavepointIntoAJobWithOtherStagesAndFields() throws Exception {
+    Files.move(directory.resolve("coordinator-0/raft"), directory.resolve("old-raft"));
+    Files.move(directory.resolve("checkpoints"), directory.resolve("old-checkpoints"));
+    Map<String, String> settings =
+        Map.of(
+            "job.jar", CounterCluster.writeJobJar(directory, ChangedReleasedJob.class).toString(),
+            "job.class-name", ChangedReleasedJob.class.getName());
+    try (var cluster = new CounterCluster(directory, 1, 1, settings, release);
+        var loader = release.createClientLoader();
+        var client = ReleasedCluster.createClient(loader, cluster.getAccess())) {
+      cluster.awaitStatus(status -> status.path("state").asString().equals("RUNNING"));
+      Path savepoint = directory.resolve("savepoint");
+      assertThat(cluster.runCommand("restore", savepoint).output())
+          .contains("--drop-stage hourly", "--drop-state accounts/times");
+
+      KeyflowProgram.Result result =
+          cluster.runCommand("restore", savepoint, "--drop-stage=hourly", "--drop-state=accounts/times");
+
+      result.assertSuccess();
+      assertThat(result.output()).contains("converted accounts/totals.event_count: is renamed");
+      await()
+          .atMost(CounterCluster.TIMEOUT)
+          .ignoreException(InvocationTargetException.class)
+          .untilAsserted(
+              () -> {
+                for (int key = 0; key < KEY_COUNT; key++) {
+                  assertChangedState(client, key);
+                }
+              });
+    }
+  }
+
+  /** The savepoint has the IDs 0 to 999 and 2000 to 2009, and the job then reads 1000 to 1149. */
+  private void assertChangedState(Object client, int key) throws ReflectiveOperationException {
+    List<Long> ids = expectedIds.stream().filter(id -> id % KEY_COUNT == key && id < 2010).toList();
+    JsonNode totals = queryValue(client, "totals", key);
+    assertThat(totals.path("event_count").asInt()).isEqualTo(ids.size());
+    assertThat(totals.path("id_sum").asLong()).isEqualTo(ids.stream().mapToLong(id -> id).sum());
+    assertThat(queryValue(client, "ids", key).valueStream().map(JsonNode::asLong))
+        .containsExactlyInAnyOrderElementsOf(ids);
+    assertThat(queryValue(client, "added-stage", key)).hasToString("3");
+    assertThat(queryValue(client, "added-state", key)).hasToString("3");
   }
 
   /** A store with an owner record needs a takeover, because the fixture's path and port differ. */
