@@ -83,6 +83,10 @@ final class DeploymentHistory implements AutoCloseable {
     verifyViews();
   }
 
+  void warmUpRecovery() {
+    factory.warmUpRecovery();
+  }
+
   @Override
   public void close() {
     output.close();

@@ -20,6 +20,9 @@ class DeploymentModelTest {
       for (int step = 0; step < 150; step++) {
         history.runStep();
       }
+      if (repetition.getCurrentRepetition() <= 5) {
+        history.warmUpRecovery();
+      }
     }
     assertThat(Allocator.INSTANCE.getAllocatedBytes()).isEqualTo(allocatedBytes);
   }

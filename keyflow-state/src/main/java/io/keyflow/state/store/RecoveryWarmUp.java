@@ -140,10 +140,10 @@ final class RecoveryWarmUp {
     StateLayout layout = factory.getSchema().getLayout();
     for (int slot = 0; slot < layout.slots().size(); slot++) {
       String element = "x".repeat(random.nextInt(MAX_ELEMENT_LENGTH));
-      if (layout.isMapSlot(slot)) {
-        transaction.putMapEntry(slot, new byte[] {(byte) element.length()}, Codecs.STRING, element);
-      } else {
+      if (!layout.isMapSlot(slot)) {
         transaction.addElement(slot, Codecs.STRING, element);
+      } else if (layout.slots().get(slot).keyConverter() == null) { // It needs keys of its type.
+        transaction.putMapEntry(slot, new byte[] {(byte) element.length()}, Codecs.STRING, element);
       }
     }
     transaction.commit(0);

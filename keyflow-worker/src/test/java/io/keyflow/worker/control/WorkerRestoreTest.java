@@ -1,5 +1,8 @@
 package io.keyflow.worker.control;
 
+import io.keyflow.api.codec.Codecs;
+import io.keyflow.api.state.ValueStateDescriptor;
+import io.keyflow.api.evolution.StateSchema;
 import static io.keyflow.worker.control.WorkerFixture.createKeyGroups;
 import static io.keyflow.worker.control.WorkerFixture.createReference;
 import static java.nio.charset.StandardCharsets.UTF_8;
@@ -31,10 +34,30 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class WorkerRestoreTest {
-  private static final JobSchema SCHEMA =
-      new JobSchema(List.of(new StageSchema("stage", List.of())));
-
   private final WorkerFixture worker = new WorkerFixture();
+  private StageSchema storedStage = new StageSchema("stage", List.of());
+
+  @Test
+  void loadsNoBlockOfADroppedStageThatHadTheSameName() throws IOException {
+    storedStage = new StageSchema("stage", List.of(), 1);
+    writeManifest(2, writeObject("base", true, 1));
+
+    restoreKeyGroups(1, 2, 1);
+
+    assertThat(worker.dataflow.adoptedStates).isEqualTo(Map.of(1, ""));
+  }
+
+  @Test
+  void loadsNoBlockThatTheSchemaOfTheJobDoesNotDescribe() throws IOException {
+    storedStage =
+        new StageSchema("stage", List.of(StateSchema.of(new ValueStateDescriptor<>("unknown", Codecs.LONG))));
+    writeManifest(2, writeObject("base", true, 1));
+
+    restoreKeyGroups(1, 2, 1);
+
+    assertThat(worker.dataflow.adoptedStates).isEmpty();
+    assertThat(worker.getLastReport().getWaitConditions(0).getMessage()).contains("keyflow restore");
+  }
 
   @Test
   void restoresBasesAndDeltasInSeveralBatches() throws IOException {
@@ -277,7 +300,7 @@ class WorkerRestoreTest {
                 .setFormatVersion(ProtocolVersions.MANIFEST_FORMAT)
                 .setCheckpointId(checkpointId)
                 .setStateBytes(6_000_000_000L)
-                .setJob(JobDescriptor.newBuilder().setSchema(ByteString.copyFrom(SCHEMA.toBytes())))
+                .setJob(JobDescriptor.newBuilder().setSchema(ByteString.copyFrom(new JobSchema(List.of(storedStage)).toBytes())))
                 .addAllObjects(List.of(objects))
                 .build());
   }
