@@ -28,7 +28,7 @@ final class StateLayouts {
           case MAP -> StateLayout.SlotKind.MAP;
         },
         Math.max(1, state.maxLength()),
-        state.valueConversions().stream().map(StateSchema.Conversion::createConverter).toList(),
+        state.createValueConverters(),
         state.keyConversions().isEmpty() ? null : new MapKeyConverter(state.keyConversions()),
         state.isDropped());
   }

@@ -58,8 +58,8 @@ public record StateLayout(List<Slot> slots, long ttlMillis) {
    * One state.
    *
    * @param maxLength the element count beyond which an append drops the oldest element
-   * @param valueConverters element {@code n} converts a value of version {@code n} to the next.
-   *     Their count is the version that writes store
+   * @param valueConverters element {@code n} converts a value of version {@code n} to the present
+   *     one. Their count is the version that writes store
    * @param keyConverter null unless the state is a map whose keys have changed their binary form
    * @param isDropped whether the state's contents are ignored, and removed in the background
    */

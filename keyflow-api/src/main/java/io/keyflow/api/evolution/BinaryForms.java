@@ -31,18 +31,25 @@ final class BinaryForms {
                     hasSameStructure(stored.children().get(index), current.children().get(index)));
   }
 
-  /** Appends the value in {@code input}, which has a scalar type, to {@code output}. */
-  static void copyScalar(Kind kind, ByteReader input, ByteWriter output) {
+  /** Appends the next value of {@code input} to {@code output}. It must have no opaque part. */
+  static void copyValue(Schema schema, ByteReader input, ByteWriter output) {
     int start = input.getPosition();
-    switch (kind) {
+    skipValue(schema, input);
+    output.writeBytes(input.getArray(), start, input.getPosition() - start);
+  }
+
+  static void skipValue(Schema schema, ByteReader input) {
+    switch (schema.kind()) {
       case BOOLEAN -> input.skipBytes(1);
-      case INT, LONG -> input.readVarLong();
+      case INT, LONG, ENUM -> input.readSignedVarLong();
       case DOUBLE -> input.skipBytes(Double.BYTES);
       case FLOAT -> input.skipBytes(Float.BYTES);
       case STRING -> input.skipString();
-      default -> StoredValues.getScalarCodec(kind).decode(input);
+      case RECORD -> skipValues(schema.children(), 1, input);
+      case OPTIONAL, LIST, MAP -> skipValues(schema.children(), input.readVarInt(), input);
+      case UNION -> skipValue(schema.children().get(input.readVarInt()), input);
+      case NUMBER, BYTES, JSON, OPAQUE -> StoredValues.getScalarCodec(schema.kind()).decode(input);
     }
-    output.writeBytes(input.getArray(), start, input.getPosition() - start);
   }
 
   /** Appends the value that consists of zero bytes: false, 0, empty, or the first alternative. */
@@ -66,6 +73,14 @@ final class BinaryForms {
       case UNION -> schema.names().subList(0, schema.children().size());
       default -> List.of();
     };
+  }
+
+  private static void skipValues(List<Schema> schemas, int repeatCount, ByteReader input) {
+    for (int count = 0; count < repeatCount; count++) {
+      for (int index = 0; index < schemas.size(); index++) {
+        skipValue(schemas.get(index), input);
+      }
+    }
   }
 
   private static boolean hasSameNames(Schema stored, Schema current) {

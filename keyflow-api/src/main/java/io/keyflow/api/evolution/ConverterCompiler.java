@@ -1,10 +1,16 @@
 package io.keyflow.api.evolution;
 
-import io.keyflow.api.codec.ByteReader;
 import io.keyflow.api.codec.ByteWriter;
-import io.keyflow.api.codec.Codecs;
 import io.keyflow.api.codec.Schema;
 import io.keyflow.api.codec.Schema.Kind;
+import io.keyflow.api.evolution.ConversionPlan.Alternatives;
+import io.keyflow.api.evolution.ConversionPlan.Constant;
+import io.keyflow.api.evolution.ConversionPlan.Container;
+import io.keyflow.api.evolution.ConversionPlan.Copy;
+import io.keyflow.api.evolution.ConversionPlan.Fields;
+import io.keyflow.api.evolution.ConversionPlan.FloatToDouble;
+import io.keyflow.api.evolution.ConversionPlan.Member;
+import io.keyflow.api.evolution.ConversionPlan.ToOptional;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
@@ -18,20 +24,19 @@ import java.util.stream.IntStream;
 final class ConverterCompiler {
   private ConverterCompiler() {}
 
-  static ValueConverter compile(String path, Schema stored, Schema current) {
+  static ConversionPlan compile(String path, Schema stored, Schema current) {
+    ConversionPlan plan = compileChange(path, stored, current);
+    return BinaryForms.keepsBytes(stored, current) ? new Copy(stored) : plan;
+  }
+
+  private static ConversionPlan compileChange(String path, Schema stored, Schema current) {
     // An optional value keeps its outer flag, so that absent does not become an explicit null.
     if (current.kind() == Kind.OPTIONAL && stored.kind() != Kind.OPTIONAL) {
-      ValueConverter content = compile(path, stored, current.children().getFirst());
-      return (input, output) -> {
-        output.writeBoolean(true);
-        content.convert(input, output);
-      };
+      return new ToOptional(compile(path, stored, current.children().getFirst()));
     }
     checkConverterName(path, stored, current);
     if (stored.kind() == Kind.FLOAT && current.kind() == Kind.DOUBLE) {
-      // By its decimal text, so that a view shows the same number.
-      return (input, output) ->
-          output.writeDouble(Double.parseDouble(Codecs.of(Float.class).decode(input).toString()));
+      return new FloatToDouble();
     }
     if (stored.kind() != current.kind()
         && !(stored.kind() == Kind.INT && current.kind() == Kind.LONG)) {
@@ -43,8 +48,7 @@ final class ConverterCompiler {
         if (!stored.names().equals(current.names()) && !isWidenedInteger) {
           throw createTypeChangeError(path, stored, current);
         }
-        Kind kind = stored.kind();
-        yield (input, output) -> BinaryForms.copyScalar(kind, input, output);
+        yield new Copy(stored);
       }
       case ENUM -> compileEnum(path, stored, current);
       case UNION -> compileUnion(path, stored, current);
@@ -80,7 +84,7 @@ final class ConverterCompiler {
     }
   }
 
-  private static ValueConverter compileEnum(String path, Schema stored, Schema current) {
+  private static ConversionPlan compileEnum(String path, Schema stored, Schema current) {
     for (String constant : stored.names()) {
       if (!current.names().contains(constant)) {
         throw new IncompatibleSchemaException(
@@ -89,12 +93,15 @@ final class ConverterCompiler {
                 .formatted(constant));
       }
     }
-    int[] currentOrdinals = stored.names().stream().mapToInt(current.names()::indexOf).toArray();
-    return (input, output) -> output.writeVarInt(currentOrdinals[input.readVarInt()]);
+    var noContent = new Copy(Schema.of(Kind.RECORD));
+    return new Alternatives(
+        stored.names().stream()
+            .map(name -> new Member(current.names().indexOf(name), noContent))
+            .toList());
   }
 
-  private static ValueConverter compileUnion(String path, Schema stored, Schema current) {
-    List<ValueConverter> variants = new ArrayList<>();
+  private static ConversionPlan compileUnion(String path, Schema stored, Schema current) {
+    List<Member> variants = new ArrayList<>();
     for (int index = 0; index < stored.children().size(); index++) {
       String name = stored.names().get(index);
       int currentIndex = current.names().subList(0, current.children().size()).indexOf(name);
@@ -104,18 +111,14 @@ final class ConverterCompiler {
             "record %s was removed from the sealed interface, but stored values may use it. Keep the record."
                 .formatted(name));
       }
-      ValueConverter content =
+      ConversionPlan content =
           compile(
               path + "." + name,
               stored.children().get(index),
               current.children().get(currentIndex));
-      variants.add(
-          (input, output) -> {
-            output.writeVarInt(currentIndex);
-            content.convert(input, output);
-          });
+      variants.add(new Member(currentIndex, content));
     }
-    return (input, output) -> variants.get(input.readVarInt()).convert(input, output);
+    return new Alternatives(variants);
   }
 
   /**
@@ -143,108 +146,39 @@ final class ConverterCompiler {
             });
   }
 
-  /**
-   * Each container is an entry count, 0 or 1 for an optional, and for each entry one value per
-   * child schema.
-   */
-  private static ValueConverter compileContainer(String path, Schema stored, Schema current) {
-    List<ValueConverter> children =
+  private static ConversionPlan compileContainer(String path, Schema stored, Schema current) {
+    return new Container(
         IntStream.range(0, stored.children().size())
             .mapToObj(
                 index -> compile(path, stored.children().get(index), current.children().get(index)))
-            .toList();
-    return (input, output) -> {
-      int entryCount = input.readVarInt();
-      output.writeVarInt(entryCount);
-      for (int index = 0; index < entryCount; index++) {
-        children.forEach(child -> child.convert(input, output));
-      }
-    };
+            .toList());
   }
 
-  private static ValueConverter compileRecord(String path, Schema stored, Schema current) {
-    List<ValueConverter> storedFields = new ArrayList<>();
+  private static ConversionPlan compileRecord(String path, Schema stored, Schema current) {
+    // A removed field is compiled too, because it must be possible to skip it.
+    List<ConversionPlan> storedFields = new ArrayList<>();
     for (int index = 0; index < stored.names().size(); index++) {
-      String fieldPath = path + "." + stored.names().get(index);
       Schema storedField = stored.children().get(index);
       int currentIndex = current.names().indexOf(stored.names().get(index));
-
       storedFields.add(
           compile(
-              fieldPath,
+              path + "." + stored.names().get(index),
               storedField,
               currentIndex < 0 ? storedField : current.children().get(currentIndex)));
     }
-    // Added fields follow the stored ones, as converters that read nothing.
-    List<ValueConverter> fields = new ArrayList<>(storedFields);
-    int[] fieldOrder = current.names().stream().mapToInt(stored.names()::indexOf).toArray();
-    for (int index = 0; index < fieldOrder.length; index++) {
-      if (fieldOrder[index] < 0) {
-        var defaultValue = new ByteWriter();
+    List<Member> members = new ArrayList<>();
+    for (int index = 0; index < current.names().size(); index++) {
+      int storedIndex = stored.names().indexOf(current.names().get(index));
+      if (storedIndex >= 0) {
+        members.add(new Member(storedIndex, storedFields.get(storedIndex)));
+      } else {
+        var value = new ByteWriter();
         writeDefaultValue(
-            path + "." + current.names().get(index), current.children().get(index), defaultValue);
-        byte[] defaultBytes = defaultValue.toByteArray();
-        fieldOrder[index] = fields.size();
-        fields.add((input, output) -> output.writeBytes(defaultBytes));
+            path + "." + current.names().get(index), current.children().get(index), value);
+        members.add(new Member(Fields.ADDED, new Constant(value.toByteArray())));
       }
     }
-    int[] retainedOrder =
-        IntStream.of(fieldOrder).filter(index -> index < storedFields.size()).toArray();
-    if (IntStream.range(1, retainedOrder.length)
-        .allMatch(index -> retainedOrder[index - 1] < retainedOrder[index])) {
-      return compileSinglePass(fields, storedFields.size(), fieldOrder);
-    }
-    return (input, output) -> convertRecord(fields, fieldOrder, input, output);
-  }
-
-  /** Converts a record whose retained fields keep their order. */
-  private static ValueConverter compileSinglePass(
-      List<ValueConverter> fields, int storedCount, int[] fieldOrder) {
-    List<ValueConverter> steps = new ArrayList<>();
-    int nextStoredIndex = 0;
-    for (int index : fieldOrder) {
-      if (index < storedCount) {
-        fields.subList(nextStoredIndex, index).forEach(field -> steps.add(discardOutput(field)));
-        nextStoredIndex = index + 1;
-      }
-      steps.add(fields.get(index));
-    }
-    fields.subList(nextStoredIndex, storedCount).forEach(field -> steps.add(discardOutput(field)));
-    ValueConverter[] stepArray = steps.toArray(ValueConverter[]::new);
-    return (input, output) -> {
-      for (ValueConverter step : stepArray) {
-        step.convert(input, output);
-      }
-    };
-  }
-
-  private static ValueConverter discardOutput(ValueConverter converter) {
-    return (input, output) -> {
-      int start = output.getPosition();
-      converter.convert(input, output);
-      output.setPosition(start);
-    };
-  }
-
-  /**
-   * Converts all fields at the end of {@code output}, appends the retained ones in their new order,
-   * and moves those down.
-   */
-  private static void convertRecord(
-      List<ValueConverter> fields, int[] fieldOrder, ByteReader input, ByteWriter output) {
-    int[] offsets = new int[fields.size() + 1];
-    offsets[0] = output.getPosition();
-    for (int index = 0; index < fields.size(); index++) {
-      fields.get(index).convert(input, output);
-      offsets[index + 1] = output.getPosition();
-    }
-    int resultOffset = output.getPosition();
-    for (int index : fieldOrder) {
-      output.writeBytes(output.getArray(), offsets[index], offsets[index + 1] - offsets[index]);
-    }
-    int resultLength = output.getPosition() - resultOffset;
-    output.setPosition(offsets[0]);
-    output.writeBytes(output.getArray(), resultOffset, resultLength);
+    return new Fields(stored.children(), members);
   }
 
   static boolean isConvertible(Schema stored, Schema current) {

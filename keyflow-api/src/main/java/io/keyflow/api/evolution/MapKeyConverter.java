@@ -33,7 +33,7 @@ public final class MapKeyConverter {
                     new Step(
                         RenamedFields.applyRenames(conversion.from(), conversion.to()),
                         conversion.to(),
-                        conversion.createConverter()))
+                        conversion.createPlan()))
             .toList();
     var zeroValue = new ByteWriter();
     BinaryForms.writeZeroValue(conversions.getFirst().from(), zeroValue);
@@ -103,7 +103,7 @@ public final class MapKeyConverter {
       case RECORD -> tryNarrowRecord(later, earlier, input, output);
       case OPTIONAL, LIST, MAP -> tryNarrowContainer(later, earlier, input, output);
       default -> {
-        BinaryForms.copyScalar(later.kind(), input, output);
+        BinaryForms.copyValue(later, input, output);
         yield true;
       }
     };

@@ -5,6 +5,7 @@ import io.keyflow.api.state.ListStateDescriptor;
 import io.keyflow.api.state.MapStateDescriptor;
 import io.keyflow.api.state.StateDescriptor;
 import io.keyflow.api.state.ValueStateDescriptor;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -40,8 +41,8 @@ public record StateSchema(
    * need not equal the {@code from} of the next conversion.
    */
   public record Conversion(Schema from, Schema to) {
-    public ValueConverter createConverter() {
-      return ValueConverter.create("stored state", from, to);
+    ConversionPlan createPlan() {
+      return ConverterCompiler.compile("stored state", RenamedFields.applyRenames(from, to), to);
     }
   }
 
@@ -75,6 +76,19 @@ public record StateSchema(
         && Objects.equals(keySchema, other.keySchema)
         && valueSchema.equals(other.valueSchema)
         && maxLength == other.maxLength;
+  }
+
+  /**
+   * Returns, for each earlier version of the values, the converter to the present one. Its result
+   * is that of all conversions in turn, so it does not depend on when a value was last written.
+   */
+  public List<ValueConverter> createValueConverters() {
+    List<ConversionPlan> plans = new ArrayList<>();
+    for (Conversion conversion : valueConversions.reversed()) {
+      ConversionPlan plan = conversion.createPlan();
+      plans.add(plans.isEmpty() ? plan : ConversionPlan.compose(plan, plans.getLast()));
+    }
+    return List.copyOf(plans.reversed());
   }
 
   StateSchema withoutHistory() {

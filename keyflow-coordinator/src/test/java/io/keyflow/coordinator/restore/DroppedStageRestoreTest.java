@@ -15,7 +15,19 @@ import org.junit.jupiter.api.Test;
 /** The savepoint has the stage {@code stock}, which the job lacks. */
 class DroppedStageRestoreTest extends RestoreScenario {
   private static final RestoreRequest DROP_STAGE =
-      new RestoreRequest("savepoint", null, false, false, false, null, null, null, null, List.of("stock"), null);
+      new RestoreRequest(
+          "savepoint",
+          null,
+          false,
+          false,
+          false,
+          null,
+          null,
+          null,
+          null,
+          List.of("stock"),
+          null,
+          false);
 
   @Test
   void needsAConfirmationAndKeepsTheGeneration() throws Exception {

@@ -1,24 +1,24 @@
 package io.keyflow.microbench.state;
 
-import java.util.stream.Stream;
-import java.util.ArrayList;
-import java.util.List;
-import io.keyflow.operators.call.CallGuard;
-import io.keyflow.api.evolution.StateSchema.Conversion;
-import io.keyflow.api.evolution.StateSchema;
-import io.keyflow.api.evolution.StageSchema;
-import io.keyflow.api.codec.Schema;
 import io.keyflow.api.codec.ByteWriter;
+import io.keyflow.api.codec.Schema;
+import io.keyflow.api.evolution.StageSchema;
+import io.keyflow.api.evolution.StateSchema;
+import io.keyflow.api.evolution.StateSchema.Conversion;
 import io.keyflow.api.time.TimeDomain;
 import io.keyflow.operators.KeyedOperator;
 import io.keyflow.operators.KeyedOperatorFactory;
+import io.keyflow.operators.call.CallGuard;
 import io.keyflow.operators.record.KeyedFunctionException;
 import io.keyflow.operators.record.OperatorOutput;
 import io.keyflow.operators.record.RecordLayout;
 import io.keyflow.operators.record.RecordMetadata;
 import io.keyflow.operators.record.RejectedEvent;
 import io.keyflow.routing.KeyGroups;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.SplittableRandom;
+import java.util.stream.Stream;
 
 /** One operator, as one of four workers would hold it, and a generator of its record batches. */
 final class OperatorDriver implements AutoCloseable {
@@ -72,7 +72,8 @@ final class OperatorDriver implements AutoCloseable {
     StageSchema schema = factory.getSchema();
     List<StateSchema> states =
         schema.states().stream().map(state -> addConversions(state, conversionCount)).toList();
-    factory = factory.createSuccessor(workload.createStage(), new StageSchema(schema.name(), states));
+    factory =
+        factory.createSuccessor(workload.createStage(), new StageSchema(schema.name(), states));
     operator = factory.takeOver(operator, createOutput(), new CallGuard(), "");
   }
 
@@ -84,11 +85,19 @@ final class OperatorDriver implements AutoCloseable {
           new Schema(
               type.kind(),
               Stream.concat(type.names().stream(), Stream.of("added")).toList(),
-              Stream.concat(type.children().stream(), Stream.of(Schema.of(Schema.Kind.LONG))).toList());
+              Stream.concat(type.children().stream(), Stream.of(Schema.of(Schema.Kind.LONG)))
+                  .toList());
       conversions.addAll(List.of(new Conversion(type, extended), new Conversion(extended, type)));
     }
     return new StateSchema(
-        state.name(), state.kind(), state.keySchema(), type, state.maxLength(), List.of(), conversions, false);
+        state.name(),
+        state.kind(),
+        state.keySchema(),
+        type,
+        state.maxLength(),
+        List.of(),
+        conversions,
+        false);
   }
 
   /** Returns an item from a skewed distribution: a tenth of the items gets 46% of the events. */
@@ -156,40 +165,40 @@ final class OperatorDriver implements AutoCloseable {
 
   private static <O> OperatorOutput<O> createOutput() {
     return new OperatorOutput<O>() {
-          @Override
-          public void emit(O value, RecordMetadata metadata) {
-            throw new IllegalStateException("No workload has output");
-          }
+      @Override
+      public void emit(O value, RecordMetadata metadata) {
+        throw new IllegalStateException("No workload has output");
+      }
 
-          @Override
-          public void rejectEvent(
-              String key, RejectedEvent event, String cause, RecordMetadata metadata) {
-            throw new IllegalStateException("An event was rejected: " + cause);
-          }
+      @Override
+      public void rejectEvent(
+          String key, RejectedEvent event, String cause, RecordMetadata metadata) {
+        throw new IllegalStateException("An event was rejected: " + cause);
+      }
 
-          @Override
-          public void rejectTimer(String key, TimeDomain domain, long timestamp, String cause) {
-            throw new IllegalStateException("A timer was rejected: " + cause);
-          }
+      @Override
+      public void rejectTimer(String key, TimeDomain domain, long timestamp, String cause) {
+        throw new IllegalStateException("A timer was rejected: " + cause);
+      }
 
-          @Override
-          public void reportFailure(KeyedFunctionException failure) {
-            throw failure;
-          }
+      @Override
+      public void reportFailure(KeyedFunctionException failure) {
+        throw failure;
+      }
 
-          @Override
-          public void beginOutput() {}
+      @Override
+      public void beginOutput() {}
 
-          @Override
-          public void commitOutput() {}
+      @Override
+      public void commitOutput() {}
 
-          @Override
-          public void discardOutput() {}
+      @Override
+      public void discardOutput() {}
 
-          @Override
-          public boolean isFull() {
-            return false;
-          }
-        };
+      @Override
+      public boolean isFull() {
+        return false;
+      }
+    };
   }
 }

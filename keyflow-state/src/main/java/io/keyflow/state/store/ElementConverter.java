@@ -18,7 +18,7 @@ final class ElementConverter {
   private final StateLayout.Slot[] slots;
   private final boolean[] hasConversionsBySlot;
   private final ByteWriter output = new ByteWriter(0);
-  private final ByteWriter[] stepOutputs = {new ByteWriter(0), new ByteWriter(0)};
+  private final ByteWriter convertedValue = new ByteWriter(0);
   private final ByteReader value = new ByteReader();
 
   ElementConverter(StateLayout layout) {
@@ -67,18 +67,16 @@ final class ElementConverter {
     return elements.wrap(output.getArray(), 0, output.getPosition());
   }
 
-  /** Every later step applies, so a value does not depend on when it was last written. */
   private void convertValue(List<ValueConverter> converters, int storedVersion) {
     if (storedVersion > converters.size()) {
       throw new DecodeException(
           "A stored value has schema version %d, expected at most %d"
               .formatted(storedVersion, converters.size()));
     }
-    for (int version = storedVersion; version < converters.size(); version++) {
-      ByteWriter stepOutput = stepOutputs[version & 1];
-      stepOutput.reset();
-      converters.get(version).convert(value, stepOutput);
-      value.wrap(stepOutput.getArray(), 0, stepOutput.getPosition());
+    if (storedVersion < converters.size()) {
+      convertedValue.reset();
+      converters.get(storedVersion).convert(value, convertedValue);
+      value.wrap(convertedValue.getArray(), 0, convertedValue.getPosition());
     }
   }
 }

@@ -9,7 +9,6 @@ import io.keyflow.api.evolution.ValueConverter;
 import io.keyflow.state.StateLayout;
 import io.keyflow.state.StateLayout.Slot;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -20,21 +19,17 @@ import org.junit.jupiter.api.Test;
 
 /** A store passes to a later job's layout (J3). */
 class TakeOverTest {
-  private static final ValueConverter APPEND_PLUS =
-      (input, output) -> Codecs.STRING.encode(Codecs.STRING.decode(input) + "+", output);
-
   /** Returns {@link TestStore#LAYOUT} after jobs that have each appended "+" to all values. */
   static StateLayout createLayout(int version) {
+    List<ValueConverter> converters = new ArrayList<>();
+    for (int count = version; count > 0; count--) {
+      String suffix = "+".repeat(count);
+      converters.add(
+          (input, output) -> Codecs.STRING.encode(Codecs.STRING.decode(input) + suffix, output));
+    }
     return new StateLayout(
         TestStore.LAYOUT.slots().stream()
-            .map(
-                slot ->
-                    new Slot(
-                        slot.kind(),
-                        slot.maxLength(),
-                        Collections.nCopies(version, APPEND_PLUS),
-                        null,
-                        false))
+            .map(slot -> new Slot(slot.kind(), slot.maxLength(), converters, null, false))
             .toList(),
         TestStore.TTL_MILLIS);
   }

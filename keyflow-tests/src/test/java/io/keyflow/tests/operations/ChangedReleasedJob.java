@@ -19,7 +19,10 @@ public final class ChangedReleasedJob implements Job {
   public record Event(String key, long id, long time) {}
 
   public record Totals(
-      @Nullable Long lastId, @RenamedFrom("count") long eventCount, long idSum, long firedTimerCount) {}
+      @Nullable Long lastId,
+      @RenamedFrom("count") long eventCount,
+      long idSum,
+      long firedTimerCount) {}
 
   private static final ValueStateDescriptor<Totals> TOTALS =
       new ValueStateDescriptor<>("totals", Codecs.of(Totals.class));
@@ -38,7 +41,8 @@ public final class ChangedReleasedJob implements Job {
     KeyedFunction<Event, Event> account =
         (event, key) -> {
           Totals totals = key.get(TOTALS).getOrDefault(new Totals(null, 0, 0, 0));
-          key.get(TOTALS).set(new Totals(event.id(), totals.eventCount() + 1, totals.idSum() + event.id(), 0));
+          key.get(TOTALS)
+              .set(new Totals(event.id(), totals.eventCount() + 1, totals.idSum() + event.id(), 0));
           key.get(IDS).add(event.id());
           key.get(COUNT).set(key.get(COUNT).getOrDefault(0L) + 1);
         };

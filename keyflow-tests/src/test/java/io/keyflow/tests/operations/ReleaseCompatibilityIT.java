@@ -1,6 +1,5 @@
 package io.keyflow.tests.operations;
 
-import java.util.Map;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
@@ -18,6 +17,7 @@ import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -123,7 +123,8 @@ class ReleaseCompatibilityIT {
           .contains("--drop-stage hourly", "--drop-state accounts/times");
 
       KeyflowProgram.Result result =
-          cluster.runCommand("restore", savepoint, "--drop-stage=hourly", "--drop-state=accounts/times");
+          cluster.runCommand(
+              "restore", savepoint, "--drop-stage=hourly", "--drop-state=accounts/times");
 
       result.assertSuccess();
       assertThat(result.output()).contains("converted accounts/totals.event_count: is renamed");

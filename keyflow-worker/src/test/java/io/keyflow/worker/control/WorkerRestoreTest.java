@@ -1,16 +1,16 @@
 package io.keyflow.worker.control;
 
-import io.keyflow.api.codec.Codecs;
-import io.keyflow.api.state.ValueStateDescriptor;
-import io.keyflow.api.evolution.StateSchema;
 import static io.keyflow.worker.control.WorkerFixture.createKeyGroups;
 import static io.keyflow.worker.control.WorkerFixture.createReference;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
+import io.keyflow.api.codec.Codecs;
 import io.keyflow.api.evolution.JobSchema;
 import io.keyflow.api.evolution.StageSchema;
+import io.keyflow.api.evolution.StateSchema;
+import io.keyflow.api.state.ValueStateDescriptor;
 import io.keyflow.checkpoint.BlockContent;
 import io.keyflow.checkpoint.CheckpointObjectWriter;
 import io.keyflow.checkpoint.ManifestStore;
@@ -50,13 +50,15 @@ class WorkerRestoreTest {
   @Test
   void loadsNoBlockThatTheSchemaOfTheJobDoesNotDescribe() throws IOException {
     storedStage =
-        new StageSchema("stage", List.of(StateSchema.of(new ValueStateDescriptor<>("unknown", Codecs.LONG))));
+        new StageSchema(
+            "stage", List.of(StateSchema.of(new ValueStateDescriptor<>("unknown", Codecs.LONG))));
     writeManifest(2, writeObject("base", true, 1));
 
     restoreKeyGroups(1, 2, 1);
 
     assertThat(worker.dataflow.adoptedStates).isEmpty();
-    assertThat(worker.getLastReport().getWaitConditions(0).getMessage()).contains("keyflow restore");
+    assertThat(worker.getLastReport().getWaitConditions(0).getMessage())
+        .contains("keyflow restore");
   }
 
   @Test
@@ -300,7 +302,10 @@ class WorkerRestoreTest {
                 .setFormatVersion(ProtocolVersions.MANIFEST_FORMAT)
                 .setCheckpointId(checkpointId)
                 .setStateBytes(6_000_000_000L)
-                .setJob(JobDescriptor.newBuilder().setSchema(ByteString.copyFrom(new JobSchema(List.of(storedStage)).toBytes())))
+                .setJob(
+                    JobDescriptor.newBuilder()
+                        .setSchema(
+                            ByteString.copyFrom(new JobSchema(List.of(storedStage)).toBytes())))
                 .addAllObjects(List.of(objects))
                 .build());
   }
