@@ -72,7 +72,35 @@ class SubscriptionTest {
   }
 
   @Test
-  void endsSubscriptionsOfStoppedJob() throws IOException {
+  void followsItsViewByNameOrAsTheDefaultThroughADeployment() throws IOException {
+    node.setLargeValueLength(3);
+    subscribeToKey();
+    openEventStream("/v1/state/length/k");
+    assertThat(readEvent()).contains("\"key_length\":1");
+
+    node.setViewNames("added", "length");
+    assertThat(connection.executeCommand("PING")).isEqualTo("*[pong, ]");
+    node.changeAllKeys();
+
+    assertThat(connection.readReply()).contains("\"version\":43", "\"key_length\":1");
+    assertThat(readEvent()).contains("\"version\":43", "\"value\":\"xxx\"");
+    assertThat(node.getWatchCount()).isEqualTo(2);
+  }
+
+  @Test
+  void reportsARemovedViewAndContinuesWhenItReturns() throws IOException {
+    openEventStream("/v1/state/length/k");
+    assertThat(readEvent()).contains("\"version\":42");
+
+    node.setViewNames("other");
+    assertThat(readEvent()).contains("Unknown view", "[other]");
+    node.changeAllKeys();
+    node.setViewNames("length");
+
+    assertThat(readEvent()).contains("\"version\":43");
+  }
+
+  @Test void endsSubscriptionsOfStoppedJob() throws IOException {
     subscribeToKey();
     node.suspendJob();
 

@@ -27,10 +27,10 @@ import org.slf4j.LoggerFactory;
  *
  * @param fingerprint equal on all nodes. For the configured job, a digest of the jar, the class
  *     name and the parameters
- * @param temporaryJar the file that {@link #close} deletes, if any
+ * @param isJarTemporary whether {@link #close} deletes {@code jar}
  */
 public record LoadedJob(
-    JobGraph graph, String fingerprint, URLClassLoader classLoader, @Nullable Path temporaryJar)
+    JobGraph graph, String fingerprint, URLClassLoader classLoader, Path jar, boolean isJarTemporary)
     implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(LoadedJob.class);
 
@@ -64,8 +64,7 @@ public record LoadedJob(
     return new LoadedJob(
         buildGraph(classLoader, className, parameters, "the deployed jar"),
         fingerprint,
-        classLoader,
-        jar);
+        classLoader, jar, true);
   }
 
   /**
@@ -87,15 +86,15 @@ public record LoadedJob(
   public void close() {
     try {
       classLoader.close();
-      if (temporaryJar != null) {
-        Files.deleteIfExists(temporaryJar);
+      if (isJarTemporary) {
+Files.deleteIfExists(jar);
       }
     } catch (IOException e) {
       LOG.warn("Cannot release the jar of job {}: {}", fingerprint, e.toString());
     }
   }
 
-  private static LoadedJob loadConfiguredJar(JobConfig config, Path jar) {
+  static LoadedJob loadConfiguredJar(JobConfig config, Path jar) {
     try {
       MessageDigest digest = MessageDigest.getInstance("SHA-256");
       digest.update(Files.readAllBytes(jar));
@@ -104,8 +103,7 @@ public record LoadedJob(
       return new LoadedJob(
           buildGraph(classLoader, config.className(), config.parameters(), jar.toString()),
           HexFormat.of().formatHex(digest.digest()),
-          classLoader,
-          null);
+          classLoader, jar, false);
     } catch (IOException e) {
       throw new ConfigException("Cannot read job.jar %s: %s".formatted(jar, e), e);
     } catch (NoSuchAlgorithmException e) {

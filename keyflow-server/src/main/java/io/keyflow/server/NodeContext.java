@@ -82,11 +82,11 @@ public record NodeContext(
 
   /** Returns the connectors of the sources and of the reference tables. */
   Map<String, Source> createSources() {
-    return createSources(job.graph(), bindings.sourceUris());
+    return createSources(config, job.graph(), bindings.sourceUris());
   }
 
   /** Like {@link #createSources()}, for any job. */
-  Map<String, Source> createSources(JobGraph graph, Map<String, String> sourceUris) {
+  static Map<String, Source> createSources(KeyflowConfig config, JobGraph graph, Map<String, String> sourceUris) {
     var sources = new TreeMap<String, Source>();
     sourceUris.forEach(
         (name, uri) ->

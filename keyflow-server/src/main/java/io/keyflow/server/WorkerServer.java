@@ -43,7 +43,7 @@ public final class WorkerServer {
     KeyflowConfig config = context.config();
     context.startCredentialMonitor(/* isCoordinator= */ false);
     CheckpointStore store = context.createStore(config.checkpoint().uri());
-    var repository = new JobRepository(store, config.node().dataDirectory());
+    var loader = new WorkerJobLoader(context, store);
     WorkerNode node =
         WorkerNode.start(
             context.environment(),
@@ -57,8 +57,10 @@ public final class WorkerServer {
                 config.source()),
             config.query(),
             context.security(),
-            bindConfiguredJob(context),
-            job -> loadJob(context, repository, job),
+            loader.bindJob(context.job(),
+                context.computeFingerprint(),
+                context.bindings().sourceUris()),
+            loader,
             store);
     Thread.setDefaultUncaughtExceptionHandler(WorkerServer::handleUncaughtFailure);
 
@@ -68,45 +70,6 @@ public final class WorkerServer {
             context.environment().getBlockingExecutor())
         .execute(WorkerServer::preloadRecoveryClasses);
     return node;
-  }
-
-  private static WorkerJob loadJob(NodeContext context, JobRepository repository, JobDescriptor job)
-      throws IOException {
-    if (!job.hasCode()) {
-      return bindConfiguredJob(context);
-    }
-    LoadedJob loaded = repository.loadJob(job);
-    try {
-      return bindJob(
-          context, loaded, job.getFingerprint(), job.getCode().getSourceUrisMap(), loaded::close);
-    } catch (RuntimeException e) {
-      loaded.close();
-      throw e;
-    }
-  }
-
-  /** Its jar stays open, because a restore can return to this job after a deployment. */
-  private static WorkerJob bindConfiguredJob(NodeContext context) {
-    return bindJob(
-        context,
-        context.job(),
-        context.computeFingerprint(),
-        context.bindings().sourceUris(),
-        () -> {});
-  }
-
-  private static WorkerJob bindJob(
-      NodeContext context,
-      LoadedJob job,
-      String fingerprint,
-      Map<String, String> sourceUris,
-      Runnable unloader) {
-    return new WorkerJob(
-        job.graph(),
-        fingerprint,
-        job.callInContext(() -> context.createSources(job.graph(), sourceUris)),
-        job.classLoader(),
-        unloader);
   }
 
   private static void preloadRecoveryClasses() {

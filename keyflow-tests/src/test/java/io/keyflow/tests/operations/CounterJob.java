@@ -65,6 +65,9 @@ public final class CounterJob implements Job {
           context.emit(event);
         };
     String prefix = job.getParameter("prefix", "");
+    if (job.getParameter("has-table", "false").equals("true")) {
+      var _ = job.readTable("labels", String.class);
+    }
     job.readJson(prefix + "events", Event.class)
         .keyBy(Event.class, Event::key)
         .process("counters", function)

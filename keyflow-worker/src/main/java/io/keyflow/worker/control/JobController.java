@@ -128,10 +128,9 @@ final class JobController {
   }
 
   void addReport(WorkerReport.Builder report) {
-    if (lacksConfiguredTables()) {
-      report
-          .addJobsBuilder()
-          .setFingerprint(runningFingerprint)
+    String configuredFingerprint = context.settings().jobFingerprint();
+if (lacksConfiguredTables() || !runningFingerprint.equals(configuredFingerprint)) {
+report.addJobsBuilder().setFingerprint(configuredFingerprint)
           .setState(JobStatus.State.STATE_PREPARING);
     }
     for (JobDescriptor job : List.of(plan.getJob(), plan.getCandidate())) {

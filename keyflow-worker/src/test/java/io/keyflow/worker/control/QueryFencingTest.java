@@ -1,5 +1,7 @@
 package io.keyflow.worker.control;
 
+import io.keyflow.query.backend.QueryBackend;
+
 import static io.keyflow.worker.control.WorkerFixture.LEASE;
 import static io.keyflow.worker.control.WorkerFixture.createGrant;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -37,8 +39,36 @@ class QueryFencingTest {
     assertThat(worker.answersQuery(0)).isTrue();
   }
 
+  /** J1. The index may name another view in the new job. */
   @Test
-  void refusesTheWaitingQueriesOfASlowRecovery() {
+  void refusesAReadWhoseViewIndexBelongsToADeposedJob() {
+    worker.startServing(1);
+    QueryBackend backend = worker.controller.getQueryBackend();
+    BackendReader reader = backend.createReader();
+    reader.selectViews(backend.getViewNames());
+    assertThat(reader.read(0, 0, new byte[1], 1, worker.readResult)).isTrue();
+
+    worker.getListener().onJobChanged(worker.dataflow);
+
+    assertThat(reader.read(0, 0, new byte[1], 1, worker.readResult)).isFalse();
+    reader.selectViews(backend.getViewNames());
+    assertThat(reader.read(0, 0, new byte[1], 1, worker.readResult)).isTrue();
+  }
+
+  /** J1. A view of an unloaded job cannot load further classes. */
+  @Test
+  void reportsNoFailureOfAViewWhoseJobIsDeposedDuringTheRead() {
+    worker.startServing(1);
+    worker.dataflow.duringRead =
+        () -> {
+          worker.getListener().onJobChanged(worker.dataflow);
+          throw new NoClassDefFoundError();
+        };
+
+    assertThat(worker.answersQuery(0)).isFalse();
+  }
+
+  @Test void refusesTheWaitingQueriesOfASlowRecovery() {
     BackendReader reader = startRecoveryFromBackups();
     int statusChangeCount = worker.statusChangeCount;
 

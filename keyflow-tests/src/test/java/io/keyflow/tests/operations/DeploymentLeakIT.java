@@ -1,0 +1,119 @@
+package io.keyflow.tests.operations;
+
+import java.io.IOException;
+import java.util.TreeMap;
+import java.time.Duration;
+import io.keyflow.client.KeyflowClient;
+import java.util.Map;
+import io.keyflow.cli.local.LocalNode;
+import org.junit.jupiter.api.io.CleanupMode;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.io.TempDir;
+import io.keyflow.tests.process.KeyflowProgram;
+import java.util.regex.Pattern;
+import org.junit.jupiter.api.Tag;
+import java.nio.file.Path;
+import java.nio.file.Files;
+import org.junit.jupiter.api.Test;
+import io.keyflow.cli.local.NodeRole;
+import java.util.List;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import static org.awaitility.Awaitility.await;
+
+/** What twenty deployments under load leave behind in real processes. */
+@Tag("long")
+class DeploymentLeakIT {
+  private static final int DEPLOYMENT_COUNT = 20;
+
+  /** Each has a fixed number of instances for each loaded job. */
+  private static final List<String> JOB_CLASSES =
+      List.of(
+          "io.keyflow.server.JobClassLoader",
+          "io.keyflow.api.graph.JobGraph",
+          "io.keyflow.state.store.KeyedStore",
+          "io.keyflow.worker.task.keyed.KeyedTask",
+          "io.keyflow.worker.task.source.SourceTask",
+          "io.keyflow.worker.table.TableLoader",
+          "org.apache.kafka.clients.NetworkClient");
+
+  /** Pools of other threads follow the load. */
+  private static final Pattern JOB_THREAD = Pattern.compile("^\"((source-|stage-|table-|replay|call-supervisor|kafka-)[^\"]*)\"", Pattern.MULTILINE);
+
+  @TempDir(cleanup = CleanupMode.ON_SUCCESS)
+  private Path directory;
+
+  @Test
+  void twentyDeploymentsLeakNothingAndKeepASubscription() throws Exception {
+    try (var cluster = new CounterCluster(directory, 1, 2, Map.of("job.parameters.has-table", "true", "worker.warm-up-duration", "300ms"));
+        var traffic = new CounterTraffic(cluster.getBootstrapServers());
+        KeyflowClient client = cluster.createClient()) {
+      Path jar = CounterCluster.writeJobJar(Files.createDirectory(directory.resolve("deployed")));
+      traffic.produceEvents(0);
+      traffic.awaitExactState(cluster);
+      List<LocalNode> workers = cluster.getProcesses().getNodes(NodeRole.WORKER);
+      Map<String, Map<String, Long>> initialUsage = new TreeMap<>();
+      for (LocalNode worker : workers) {
+        initialUsage.put(worker.name(), measureUsage(worker));
+        assertThat(initialUsage.get(worker.name())).containsKeys(JOB_CLASSES.toArray(String[]::new));
+      }
+      var pushedValue = new AtomicReference<String>();
+
+      try (var _ = client.getRawView("counter").subscribe("0", answer -> pushedValue.set(answer.getValue().orElse("")));
+          var _ = traffic.startLoad()) {
+        for (int index = 0; index < DEPLOYMENT_COUNT; index++) {
+          cluster.runCommand("deploy", jar).assertSuccess();
+        }
+        pushedValue.set(null);
+        traffic.produceEvents(0);
+        await().atMost(CounterCluster.TIMEOUT).until(() -> pushedValue.get() != null);
+      }
+
+      traffic.awaitExactState(cluster);
+      traffic.awaitExactOutput();
+      for (LocalNode worker : workers) {
+        await().atMost(Duration.ofSeconds(30)).untilAsserted(
+            () -> assertThat(measureUsage(worker)).as(worker.name()).allSatisfy(
+                (resource, count) -> assertThat(count).as(resource).isLessThanOrEqualTo(initialUsage.get(worker.name()).getOrDefault(resource, 0L))));
+        try (Stream<Path> jars = Files.list(Path.of(worker.dataDirectory(), "deployed-jobs"))) {
+          assertThat(jars).hasSize(1);
+        }
+      }
+      // A coordinator keeps its configured job, and those of the checkpoints that it retains.
+      LocalNode coordinator = cluster.getProcesses().getNodes(NodeRole.COORDINATOR).getFirst();
+      await().atMost(Duration.ofSeconds(30)).untilAsserted(
+          () -> assertThat(measureUsage(coordinator).get(JOB_CLASSES.getFirst())).isLessThanOrEqualTo(2));
+    }
+  }
+
+  /** Counts the live instances of {@link #JOB_CLASSES}, the jobs' threads and the open jars. */
+  private static Map<String, Long> measureUsage(LocalNode node) throws Exception {
+    Map<String, Long> usage = new TreeMap<>();
+    for (String line : runJcmd(node, "GC.class_histogram").lines().toList()) {
+      String[] columns = line.strip().split("\\s+", -1);
+      if (columns.length >= 4 && JOB_CLASSES.contains(columns[3])) {
+        usage.put(columns[3], Long.parseLong(columns[1]));
+      }
+    }
+    usage.put("threads", JOB_THREAD.matcher(runJcmd(node, "Thread.print")).results().count());
+    try (Stream<Path> descriptors = Files.list(Path.of("/proc/%d/fd".formatted(node.pid())))) {
+      usage.put("open jars", descriptors.filter(descriptor -> isJobJar(descriptor, node)).count());
+    }
+    return usage;
+  }
+
+  private static boolean isJobJar(Path descriptor, LocalNode node) {
+    try {
+      String target = Files.readSymbolicLink(descriptor).toString();
+      return target.startsWith(node.dataDirectory()) && target.contains(".jar");
+    } catch (IOException _) {
+      return false; // It was closed meanwhile.
+    }
+  }
+
+  private static String runJcmd(LocalNode node, String command) throws Exception {
+    Path jcmd = Path.of(System.getProperty("java.home"), "bin", "jcmd");
+    return KeyflowProgram.runProcess(new ProcessBuilder(jcmd.toString(), Long.toString(node.pid()), command)).assertSuccess();
+  }
+}
