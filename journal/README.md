@@ -60,6 +60,7 @@ Each bug of 0.2.0 has a file of its own, which the table omits: `bug-NNN-*.md` b
 | | [checkpoint-log](checkpoint-log.md) | Saving every second: entries, writers, and snapshots as compaction |
 | | [slow-store](slow-store.md) | Timeouts that count from the last progress |
 | Control plane | [coordinator](coordinator.md) | Level-triggered control and unhealthy workers |
+| | [changing-the-job](changing-the-job.md) | How a worker replaces its job without a restart: tasks, backups, views, the warm-up and unloading |
 | | [handoff](handoff.md) | Moving key groups without a rollback, and the restructuring before it |
 | | [double-losses](double-losses.md) | A second backup, and partner machines |
 | | [planned-promotion](planned-promotion.md) | Handoffs that keep every backup |

@@ -131,7 +131,6 @@ public final class FakeNode implements QueryBackend, AutoCloseable {
     return joiningWorkers;
   }
 
-  
   /** Changes the job. The values of a view follow its index in {@code names}. */
   public void setViewNames(String... names) {
     viewNames = List.of(names);
@@ -139,7 +138,7 @@ public final class FakeNode implements QueryBackend, AutoCloseable {
   }
 
   /** Changes readiness without notifying the server, as the expiry of a lease does. */
-public void setReady(boolean ready) {
+  public void setReady(boolean ready) {
     this.ready = ready;
   }
 

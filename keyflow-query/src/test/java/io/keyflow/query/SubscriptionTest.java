@@ -100,7 +100,8 @@ class SubscriptionTest {
     assertThat(readEvent()).contains("\"version\":43");
   }
 
-  @Test void endsSubscriptionsOfStoppedJob() throws IOException {
+  @Test
+  void endsSubscriptionsOfStoppedJob() throws IOException {
     subscribeToKey();
     node.suspendJob();
 

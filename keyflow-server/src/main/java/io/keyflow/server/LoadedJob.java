@@ -18,7 +18,6 @@ import java.util.HexFormat;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.Supplier;
-import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -30,7 +29,11 @@ import org.slf4j.LoggerFactory;
  * @param isJarTemporary whether {@link #close} deletes {@code jar}
  */
 public record LoadedJob(
-    JobGraph graph, String fingerprint, URLClassLoader classLoader, Path jar, boolean isJarTemporary)
+    JobGraph graph,
+    String fingerprint,
+    URLClassLoader classLoader,
+    Path jar,
+    boolean isJarTemporary)
     implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(LoadedJob.class);
 
@@ -64,7 +67,9 @@ public record LoadedJob(
     return new LoadedJob(
         buildGraph(classLoader, className, parameters, "the deployed jar"),
         fingerprint,
-        classLoader, jar, true);
+        classLoader,
+        jar,
+        true);
   }
 
   /**
@@ -87,7 +92,7 @@ public record LoadedJob(
     try {
       classLoader.close();
       if (isJarTemporary) {
-Files.deleteIfExists(jar);
+        Files.deleteIfExists(jar);
       }
     } catch (IOException e) {
       LOG.warn("Cannot release the jar of job {}: {}", fingerprint, e.toString());
@@ -103,7 +108,9 @@ Files.deleteIfExists(jar);
       return new LoadedJob(
           buildGraph(classLoader, config.className(), config.parameters(), jar.toString()),
           HexFormat.of().formatHex(digest.digest()),
-          classLoader, jar, false);
+          classLoader,
+          jar,
+          false);
     } catch (IOException e) {
       throw new ConfigException("Cannot read job.jar %s: %s".formatted(jar, e), e);
     } catch (NoSuchAlgorithmException e) {

@@ -86,7 +86,8 @@ public record NodeContext(
   }
 
   /** Like {@link #createSources()}, for any job. */
-  static Map<String, Source> createSources(KeyflowConfig config, JobGraph graph, Map<String, String> sourceUris) {
+  static Map<String, Source> createSources(
+      KeyflowConfig config, JobGraph graph, Map<String, String> sourceUris) {
     var sources = new TreeMap<String, Source>();
     sourceUris.forEach(
         (name, uri) ->

@@ -1,14 +1,13 @@
 package io.keyflow.server;
 
-import io.keyflow.protocol.manifest.JobDescriptor;
-import java.io.IOException;
 import io.keyflow.api.connector.CheckpointStore;
+import io.keyflow.protocol.manifest.JobDescriptor;
 import io.keyflow.server.config.KeyflowConfig;
+import io.keyflow.worker.control.JobLoader;
 import io.keyflow.worker.task.WorkerJob;
+import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Map;
-
-import io.keyflow.worker.control.JobLoader;
 
 /**
  * Loads the jobs of a worker, and binds their sources. It keeps no job, so that each can be
@@ -30,9 +29,15 @@ final class WorkerJobLoader implements JobLoader {
   /** A job without code is the configured one, to which a restore has returned. */
   @Override
   public WorkerJob loadJob(JobDescriptor job) throws IOException {
-    LoadedJob loaded = job.hasCode() ? repository.loadJob(job) : LoadedJob.loadConfiguredJar(config.job(), configuredJar);
+    LoadedJob loaded =
+        job.hasCode()
+            ? repository.loadJob(job)
+            : LoadedJob.loadConfiguredJar(config.job(), configuredJar);
     try {
-      return bindJob(loaded, job.getFingerprint(), job.hasCode() ? job.getCode().getSourceUrisMap() : configuredSourceUris);
+      return bindJob(
+          loaded,
+          job.getFingerprint(),
+          job.hasCode() ? job.getCode().getSourceUrisMap() : configuredSourceUris);
     } catch (RuntimeException e) {
       loaded.close();
       throw e;

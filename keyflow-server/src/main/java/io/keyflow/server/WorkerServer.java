@@ -2,15 +2,12 @@ package io.keyflow.server;
 
 import io.keyflow.api.connector.CheckpointStore;
 import io.keyflow.operators.call.HeapExhaustion;
-import io.keyflow.protocol.manifest.JobDescriptor;
 import io.keyflow.server.config.KeyflowConfig;
 import io.keyflow.worker.WorkerNode;
 import io.keyflow.worker.WorkerSettings;
-import io.keyflow.worker.task.WorkerJob;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
-import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.slf4j.LoggerFactory;
@@ -57,9 +54,8 @@ public final class WorkerServer {
                 config.source()),
             config.query(),
             context.security(),
-            loader.bindJob(context.job(),
-                context.computeFingerprint(),
-                context.bindings().sourceUris()),
+            loader.bindJob(
+                context.job(), context.computeFingerprint(), context.bindings().sourceUris()),
             loader,
             store);
     Thread.setDefaultUncaughtExceptionHandler(WorkerServer::handleUncaughtFailure);

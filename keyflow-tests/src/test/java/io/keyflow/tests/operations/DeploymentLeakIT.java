@@ -1,26 +1,26 @@
 package io.keyflow.tests.operations;
 
-import java.io.IOException;
-import java.util.TreeMap;
-import java.time.Duration;
-import io.keyflow.client.KeyflowClient;
-import java.util.Map;
-import io.keyflow.cli.local.LocalNode;
-import org.junit.jupiter.api.io.CleanupMode;
-import java.util.concurrent.atomic.AtomicReference;
-import java.util.stream.Stream;
-import org.junit.jupiter.api.io.TempDir;
-import io.keyflow.tests.process.KeyflowProgram;
-import java.util.regex.Pattern;
-import org.junit.jupiter.api.Tag;
-import java.nio.file.Path;
-import java.nio.file.Files;
-import org.junit.jupiter.api.Test;
-import io.keyflow.cli.local.NodeRole;
-import java.util.List;
 import static org.assertj.core.api.Assertions.assertThat;
-
 import static org.awaitility.Awaitility.await;
+
+import io.keyflow.cli.local.LocalNode;
+import io.keyflow.cli.local.NodeRole;
+import io.keyflow.client.KeyflowClient;
+import io.keyflow.tests.process.KeyflowProgram;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.CleanupMode;
+import org.junit.jupiter.api.io.TempDir;
 
 /** What twenty deployments under load leave behind in real processes. */
 @Tag("long")
@@ -39,14 +39,21 @@ class DeploymentLeakIT {
           "org.apache.kafka.clients.NetworkClient");
 
   /** Pools of other threads follow the load. */
-  private static final Pattern JOB_THREAD = Pattern.compile("^\"((source-|stage-|table-|replay|call-supervisor|kafka-)[^\"]*)\"", Pattern.MULTILINE);
+  private static final Pattern JOB_THREAD =
+      Pattern.compile(
+          "^\"((source-|stage-|table-|replay|call-supervisor|kafka-)[^\"]*)\"", Pattern.MULTILINE);
 
   @TempDir(cleanup = CleanupMode.ON_SUCCESS)
   private Path directory;
 
   @Test
   void twentyDeploymentsLeakNothingAndKeepASubscription() throws Exception {
-    try (var cluster = new CounterCluster(directory, 1, 2, Map.of("job.parameters.has-table", "true", "worker.warm-up-duration", "300ms"));
+    try (var cluster =
+            new CounterCluster(
+                directory,
+                1,
+                2,
+                Map.of("job.parameters.has-table", "true", "worker.warm-up-duration", "300ms"));
         var traffic = new CounterTraffic(cluster.getBootstrapServers());
         KeyflowClient client = cluster.createClient()) {
       Path jar = CounterCluster.writeJobJar(Files.createDirectory(directory.resolve("deployed")));
@@ -56,11 +63,15 @@ class DeploymentLeakIT {
       Map<String, Map<String, Long>> initialUsage = new TreeMap<>();
       for (LocalNode worker : workers) {
         initialUsage.put(worker.name(), measureUsage(worker));
-        assertThat(initialUsage.get(worker.name())).containsKeys(JOB_CLASSES.toArray(String[]::new));
+        assertThat(initialUsage.get(worker.name()))
+            .containsKeys(JOB_CLASSES.toArray(String[]::new));
       }
       var pushedValue = new AtomicReference<String>();
 
-      try (var _ = client.getRawView("counter").subscribe("0", answer -> pushedValue.set(answer.getValue().orElse("")));
+      try (var _ =
+              client
+                  .getRawView("counter")
+                  .subscribe("0", answer -> pushedValue.set(answer.getValue().orElse("")));
           var _ = traffic.startLoad()) {
         for (int index = 0; index < DEPLOYMENT_COUNT; index++) {
           cluster.runCommand("deploy", jar).assertSuccess();
@@ -73,17 +84,32 @@ class DeploymentLeakIT {
       traffic.awaitExactState(cluster);
       traffic.awaitExactOutput();
       for (LocalNode worker : workers) {
-        await().atMost(Duration.ofSeconds(30)).untilAsserted(
-            () -> assertThat(measureUsage(worker)).as(worker.name()).allSatisfy(
-                (resource, count) -> assertThat(count).as(resource).isLessThanOrEqualTo(initialUsage.get(worker.name()).getOrDefault(resource, 0L))));
+        await()
+            .atMost(Duration.ofSeconds(30))
+            .untilAsserted(
+                () ->
+                    assertThat(measureUsage(worker))
+                        .as(worker.name())
+                        .allSatisfy(
+                            (resource, count) ->
+                                assertThat(count)
+                                    .as(resource)
+                                    .isLessThanOrEqualTo(
+                                        initialUsage
+                                            .get(worker.name())
+                                            .getOrDefault(resource, 0L))));
         try (Stream<Path> jars = Files.list(Path.of(worker.dataDirectory(), "deployed-jobs"))) {
           assertThat(jars).hasSize(1);
         }
       }
       // A coordinator keeps its configured job, and those of the checkpoints that it retains.
       LocalNode coordinator = cluster.getProcesses().getNodes(NodeRole.COORDINATOR).getFirst();
-      await().atMost(Duration.ofSeconds(30)).untilAsserted(
-          () -> assertThat(measureUsage(coordinator).get(JOB_CLASSES.getFirst())).isLessThanOrEqualTo(2));
+      await()
+          .atMost(Duration.ofSeconds(30))
+          .untilAsserted(
+              () ->
+                  assertThat(measureUsage(coordinator).get(JOB_CLASSES.getFirst()))
+                      .isLessThanOrEqualTo(2));
     }
   }
 
@@ -114,6 +140,8 @@ class DeploymentLeakIT {
 
   private static String runJcmd(LocalNode node, String command) throws Exception {
     Path jcmd = Path.of(System.getProperty("java.home"), "bin", "jcmd");
-    return KeyflowProgram.runProcess(new ProcessBuilder(jcmd.toString(), Long.toString(node.pid()), command)).assertSuccess();
+    return KeyflowProgram.runProcess(
+            new ProcessBuilder(jcmd.toString(), Long.toString(node.pid()), command))
+        .assertSuccess();
   }
 }

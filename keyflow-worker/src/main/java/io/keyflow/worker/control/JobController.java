@@ -129,8 +129,10 @@ final class JobController {
 
   void addReport(WorkerReport.Builder report) {
     String configuredFingerprint = context.settings().jobFingerprint();
-if (lacksConfiguredTables() || !runningFingerprint.equals(configuredFingerprint)) {
-report.addJobsBuilder().setFingerprint(configuredFingerprint)
+    if (lacksConfiguredTables() || !runningFingerprint.equals(configuredFingerprint)) {
+      report
+          .addJobsBuilder()
+          .setFingerprint(configuredFingerprint)
           .setState(JobStatus.State.STATE_PREPARING);
     }
     for (JobDescriptor job : List.of(plan.getJob(), plan.getCandidate())) {
@@ -223,7 +225,7 @@ report.addJobsBuilder().setFingerprint(configuredFingerprint)
             context.scheduler(),
             code -> {
               if (job.equals(pending)) {
-                prepareJob(job, code);
+                prepareLoadedJob(job, code);
               } else {
                 context.environment().getBlockingExecutor().execute(code.unloader());
               }
@@ -231,7 +233,19 @@ report.addJobsBuilder().setFingerprint(configuredFingerprint)
             failure -> handleLoadFailure(job, failure));
   }
 
-  private void handleLoadFailure(PendingJob job, Exception failure) {
+  /**
+   * Creating the tasks calls the job's codecs, whose failure must not stop the running job (J2).
+   */
+  private void prepareLoadedJob(PendingJob job, WorkerJob code) {
+    try {
+      prepareJob(job, code);
+    } catch (RuntimeException | LinkageError e) {
+      context.environment().getBlockingExecutor().execute(code.unloader());
+      handleLoadFailure(job, e);
+    }
+  }
+
+  private void handleLoadFailure(PendingJob job, Throwable failure) {
     if (!job.equals(pending)) {
       return;
     }

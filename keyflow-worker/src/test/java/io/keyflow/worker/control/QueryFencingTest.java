@@ -1,7 +1,5 @@
 package io.keyflow.worker.control;
 
-import io.keyflow.query.backend.QueryBackend;
-
 import static io.keyflow.worker.control.WorkerFixture.LEASE;
 import static io.keyflow.worker.control.WorkerFixture.createGrant;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -15,6 +13,7 @@ import io.keyflow.protocol.control.WorkerPhase;
 import io.keyflow.protocol.id.AttemptId;
 import io.keyflow.query.backend.BackendReader;
 import io.keyflow.query.backend.BackendReader.KeyWait;
+import io.keyflow.query.backend.QueryBackend;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -68,7 +67,8 @@ class QueryFencingTest {
     assertThat(worker.answersQuery(0)).isFalse();
   }
 
-  @Test void refusesTheWaitingQueriesOfASlowRecovery() {
+  @Test
+  void refusesTheWaitingQueriesOfASlowRecovery() {
     BackendReader reader = startRecoveryFromBackups();
     int statusChangeCount = worker.statusChangeCount;
 
