@@ -62,6 +62,7 @@ Each bug of 0.2.0 has a file of its own, which the table omits: `bug-NNN-*.md` b
 | Control plane | [coordinator](coordinator.md) | Level-triggered control and unhealthy workers |
 | | [changing-the-job](changing-the-job.md) | How a worker replaces its job without a restart: tasks, backups, views, the warm-up and unloading |
 | | [handoff](handoff.md) | Moving key groups without a rollback, and the restructuring before it |
+| | [deployment-leader](deployment-leader.md) | Replacing the running job: the barrier, the jar and the configuration |
 | | [double-losses](double-losses.md) | A second backup, and partner machines |
 | | [planned-promotion](planned-promotion.md) | Handoffs that keep every backup |
 | | [failure-detection](failure-detection.md) | Telling a lost machine from a paused process, and a leader without cold code |

@@ -8,6 +8,7 @@ import io.keyflow.coordinator.deployment.JarUploads;
 import io.keyflow.coordinator.operation.OperationException;
 import io.keyflow.http.ApiRequest;
 import io.keyflow.http.HttpRoute;
+import io.keyflow.runtime.security.Permission;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.Base64;
@@ -31,7 +32,7 @@ public record DeploymentApi(
             .createPostRoute("/v1/deployments/{id}/jar", this::appendPart)
             .withMaxBodyBytes(2 * MAX_PART_BYTES),
         routes.createPostRoute("/v1/deployments", this::startDeployment),
-        routes.createGetRoute("/v1/deployments/{id}", this::getDeployment));
+        routes.createGetRoute("/v1/deployments/{id}", Permission.ADMIN, this::getDeployment));
   }
 
   private CompletableFuture<?> appendPart(ApiRequest request) {

@@ -174,6 +174,6 @@ public final class AttemptController implements LeaderComponent {
 
       return recoveryStep.get();
     }
-    return deployments.isSwitching() ? Decision.NONE : rebalancer.decideMove();
+    return deployments.postponesMoves() ? Decision.NONE : rebalancer.decideMove();
   }
 }

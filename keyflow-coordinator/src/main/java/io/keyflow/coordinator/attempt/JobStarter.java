@@ -78,6 +78,9 @@ final class JobStarter {
         }
       }
     }
+    if (isJobLoading(job)) {
+      return Decision.NONE; // The job would start on the first few workers that have loaded it.
+    }
     List<WorkerSession> workers = membership.getAvailableStandbys(job);
     RecoveryConfig config = context.getConfig().recovery();
     if (!haveWorkersJoined(workers, config)) {
@@ -94,6 +97,21 @@ final class JobStarter {
     return target.isPresent()
         ? new Decision.Start(target.get(), job, cause)
         : Decision.waitFor(launcher.describeShortage(workers));
+  }
+
+  /** A worker that reports an error is not awaited, and later arrivals do not extend the wait. */
+  private boolean isJobLoading(JobDescriptor job) {
+    List<WorkerSession> standbys = membership.getStandbys();
+    return job.hasCode()
+        && standbys.stream()
+            .anyMatch(
+                worker -> !worker.canRunJob(job) && worker.getJobStatus(job).getError().isEmpty())
+        && standbys.stream()
+            .noneMatch(
+                worker ->
+                    context
+                        .getLoop()
+                        .hasElapsed(worker.getResponsiveSinceNanos(), INCOMPLETE_START_DELAY));
   }
 
   private boolean haveWorkersJoined(List<WorkerSession> workers, RecoveryConfig config) {

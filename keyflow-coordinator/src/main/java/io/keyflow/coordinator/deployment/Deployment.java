@@ -114,8 +114,10 @@ final class Deployment {
     return new DeploymentStatus(request.id(), phase, changes, message, connectorUris);
   }
 
-  DeploymentPhase getPhase() {
-    return phase;
+  /** A drain or an eviction does not wait for a barrier that the store delays. */
+  boolean postponesMoves() {
+    return phase == DeploymentPhase.SWITCHING
+        && !context.getLoop().hasElapsed(phaseStartNanos, BARRIER_TIMEOUT);
   }
 
   Optional<PreparedJob> findPreparation() {
@@ -249,10 +251,15 @@ final class Deployment {
                     .formatted(worker.getName(), worker.getJobStatus(job).getError()));
   }
 
-  /** Without members, the standbys test the job. Otherwise they may load it later. */
+  /**
+   * Without members, the standbys test the job. One that cannot load the running job prepares no
+   * other, and must not prevent the deployment that repairs it.
+   */
   private Optional<String> describeUnpreparedWorkers(JobDescriptor job) {
     List<WorkerSession> unprepared =
-        (membership.isJobStopped() ? membership.getStandbys() : membership.getMembers())
+        (membership.isJobStopped()
+                ? membership.getAvailableStandbys(context.getMetadata().getJob())
+                : membership.getMembers())
             .stream().filter(worker -> !worker.canRunJob(job)).toList();
     return unprepared.stream()
         .max(Comparator.comparing(worker -> !worker.getJobStatus(job).getError().isEmpty()))

@@ -87,11 +87,9 @@ public final class DeploymentController implements LeaderComponent {
     return findLatest().flatMap(Deployment::findPreparation);
   }
 
-  /** Returns whether optional moves should wait for the attempt of a deployment. */
-  public boolean isSwitching() {
-    return findLatest()
-        .filter(latest -> latest.getPhase() == DeploymentPhase.SWITCHING)
-        .isPresent();
+  /** Returns whether handoffs should wait for the attempt of a deployment. */
+  public boolean postponesMoves() {
+    return findLatest().filter(Deployment::postponesMoves).isPresent();
   }
 
   /** Returns the attempt to propose in this step. */

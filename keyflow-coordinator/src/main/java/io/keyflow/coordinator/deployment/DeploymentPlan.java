@@ -135,7 +135,7 @@ final class DeploymentPlan {
     if (!previous.code().getClassName().equals(next.code().getClassName())) {
       changes.add("changed class: " + next.code().getClassName());
     }
-    // A read token can see these lines, and a parameter can be a secret.
+    // These lines are logged, and a parameter can be a secret.
     describeEntries(
         "parameter", previous.code().getParametersMap(), next.code().getParametersMap(), false);
     describeEntries("source", indexSources(previous), indexSources(next), true);

@@ -187,6 +187,38 @@ class DeploymentTest {
         .containsExactly(cluster.getMetadata().getJob().getCode().getJarName());
   }
 
+  @Test
+  void replacesAStoppedJobThatNoWorkerCanLoad() {
+    var _ = deployJob(Map.of());
+    waitForResult(cluster.coordinator.suspendJob()).close();
+    for (ScriptedWorker worker : cluster.workers) {
+      worker.jobState = JobStatus.State.STATE_PREPARING;
+      worker.candidateState = JobStatus.State.STATE_PREPARING;
+      worker.report.getJobsBuilder(0).setState(JobStatus.State.STATE_PREPARING);
+    }
+
+    assertThat(deployJob(Map.of()).message()).contains("keyflow resume");
+    assertThat(cluster.getMetadata().getRetiredJobsCount()).isOne();
+  }
+
+  @Test
+  void startsADeployedJobOnlyOnceTheConnectedWorkersHaveLoadedIt() {
+    cluster = new LeaderFixture(3, Map.of("recovery.initial-worker-count", "0"));
+    waitForResult(cluster.coordinator.suspendJob()).close();
+    ScriptedWorker slowWorker = cluster.workers.getLast();
+    slowWorker.jobState = JobStatus.State.STATE_PREPARING;
+    var _ = deployJob(Map.of());
+    cluster.events.runFor(Duration.ofSeconds(1));
+
+    waitForResult(cluster.coordinator.resumeJob());
+    cluster.events.runFor(Duration.ofSeconds(10));
+    assertThat(MetadataQueries.isServing(cluster.getMetadata())).isFalse();
+
+    slowWorker.report.getJobsBuilder(0).setState(JobStatus.State.STATE_READY);
+    cluster.waitUntil(() -> MetadataQueries.isServing(cluster.getMetadata()));
+    assertThat(cluster.getMetadata().getAttempt().getAssignment().getWorkersCount()).isEqualTo(3);
+  }
+
   private void assertUnchanged(ClusterMetadata before) {
     assertThat(cluster.getMetadata().getJob()).isEqualTo(before.getJob());
     assertThat(cluster.getMetadata().getAttempt()).isEqualTo(before.getAttempt());

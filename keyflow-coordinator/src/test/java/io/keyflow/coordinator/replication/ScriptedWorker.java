@@ -57,7 +57,9 @@ final class ScriptedWorker implements ConnectionHandler {
   Duration uploadTime = Duration.ofMillis(100);
   Duration backupTime = Duration.ZERO;
 
-  /** What the worker reports for a candidate. It is ready for the job of the log at once. */
+  /** What the worker reports for the job of the log and for a candidate, from the next plan on. */
+  JobStatus.State jobState = JobStatus.State.STATE_READY;
+
   JobStatus.State candidateState = JobStatus.State.STATE_READY;
 
   boolean declinesUploads;
@@ -160,10 +162,7 @@ final class ScriptedWorker implements ConnectionHandler {
       JobPlan plan = message.getJobPlan();
       report.clearJobs();
       if (plan.getJob().hasCode()) {
-        report
-            .addJobsBuilder()
-            .setFingerprint(plan.getJob().getFingerprint())
-            .setState(JobStatus.State.STATE_READY);
+        report.addJobsBuilder().setFingerprint(plan.getJob().getFingerprint()).setState(jobState);
       }
       if (plan.hasCandidate()) {
         report
