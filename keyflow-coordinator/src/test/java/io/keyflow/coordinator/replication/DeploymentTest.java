@@ -150,6 +150,19 @@ class DeploymentTest {
   }
 
   @Test
+  void cancelsTheOldJobsUploadThatIsStillInProgress() {
+    cluster.workers.forEach(worker -> worker.uploadTime = Duration.ofSeconds(5));
+    cluster.waitUntil(() -> cluster.getMetadata().getPendingCheckpointId() > 0);
+    long pendingId = cluster.getMetadata().getPendingCheckpointId();
+
+    assertThat(deployJob(Map.of()).phase()).isEqualTo(DeploymentPhase.DEPLOYED);
+    cluster.changeLeader();
+
+    cluster.waitUntil(() -> cluster.getDurableId() > 0);
+    assertThat(cluster.getDurableId()).isGreaterThan(pendingId);
+  }
+
+  @Test
   void replacesAJobThatCompletesNoBarrier() {
     cluster.waitUntil(() -> cluster.getReplicatedId() > 0);
     cluster.workers.getFirst().alignmentTime = Duration.ofHours(1);
