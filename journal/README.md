@@ -64,6 +64,7 @@ Each bug of 0.2.0 has a file of its own, which the table omits: `bug-NNN-*.md` b
 | | [handoff](handoff.md) | Moving key groups without a rollback, and the restructuring before it |
 | | [deployment-leader](deployment-leader.md) | Replacing the running job: the barrier, the jar and the configuration |
 | | [double-losses](double-losses.md) | A second backup, and partner machines |
+| | [partial-fallback](partial-fallback.md) | Backups that stay at the durable checkpoint |
 | | [planned-promotion](planned-promotion.md) | Handoffs that keep every backup |
 | | [failure-detection](failure-detection.md) | Telling a lost machine from a paused process, and a leader without cold code |
 | | [heartbeat-datagrams](heartbeat-datagrams.md) | Heartbeats that no other work or lost packet delays |

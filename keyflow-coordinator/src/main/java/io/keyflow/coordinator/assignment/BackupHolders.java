@@ -84,10 +84,6 @@ final class BackupHolders {
       this.bytes = bytes;
     }
 
-    boolean sharesMachine(Holder other) {
-      return machineIndex == other.machineIndex;
-    }
-
     double getWeight() {
       return weight;
     }
@@ -152,6 +148,20 @@ final class BackupHolders {
    */
   int getMaxCountPerOwner() {
     return getSpreadCount() * 3 / 2;
+  }
+
+  /** On a single machine, each worker counts as a machine of its own. */
+  boolean hasOneMachine() {
+    return machineIndexes.size() == 1;
+  }
+
+  boolean isOnFurtherMachine(Holder holder, List<Holder> placed) {
+    for (Holder other : placed) {
+      if (hasOneMachine() ? other.equals(holder) : other.machineIndex == holder.machineIndex) {
+        return false;
+      }
+    }
+    return true;
   }
 
   int getCount() {

@@ -85,10 +85,10 @@ final class BackupPlanner {
     return createPlacement();
   }
 
-  /** Only the first backup is worth its memory on the owner's machine. */
-  private static List<Tier> listTiers(int backupNumber) {
+  /** Only the first backup is worth its memory on the owner's machine, if there is another. */
+  private List<Tier> listTiers(int backupNumber) {
     return Arrays.stream(Tier.values())
-        .filter(tier -> backupNumber == 1 || tier.isOtherMachine())
+        .filter(tier -> backupNumber == 1 || holders.hasOneMachine() || tier.isOtherMachine())
         .toList();
   }
 
@@ -133,7 +133,7 @@ final class BackupPlanner {
         Holder holder = holders.findHolder(owner.worker, incarnation, tier);
         if (holder != null
             && holder.canRetain(weights.getBytes(keyGroup))
-            && isOnFurtherMachine(holder, placed)
+            && holders.isOnFurtherMachine(holder, placed)
             && isRetained.test(holder)) {
           ownerWeights.merge(holder, getWeight(keyGroup), Double::sum);
           holder.addBackup(getWeight(keyGroup), weights.getBytes(keyGroup));
@@ -217,11 +217,7 @@ final class BackupPlanner {
 
   private boolean canAccept(Holder holder, int keyGroup, double rangeBytes) {
     return holder.canAccept(rangeBytes + weights.getBytes(keyGroup))
-        && isOnFurtherMachine(holder, holdersByKeyGroup.get(keyGroup));
-  }
-
-  private static boolean isOnFurtherMachine(Holder holder, List<Holder> placed) {
-    return placed.isEmpty() || placed.stream().noneMatch(holder::sharesMachine);
+        && holders.isOnFurtherMachine(holder, holdersByKeyGroup.get(keyGroup));
   }
 
   private boolean isBelowShare(Holder holder) {
@@ -283,7 +279,7 @@ final class BackupPlanner {
       List<Holder> selected,
       Set<Holder> keyGroupHolders,
       Map<Holder, Integer> outputCounts) {
-    Predicate<Holder> isSuitable = holder -> isOnFurtherMachine(holder, selected);
+    Predicate<Holder> isSuitable = holder -> holders.isOnFurtherMachine(holder, selected);
     for (Tier tier : listTiers(selected.size() + 1)) {
       Optional<Holder> earlier =
           previous.getOutputHolders(owner.getIncarnation()).stream()

@@ -130,6 +130,15 @@ class DoubleLossPlacementTest {
   }
 
   @Test
+  void survivesTheLossOfAnyTwoWorkersOfTheOnlyMachine() {
+    BackupPlacement placement = settle(assignEvenly(createWorkers(4, 4)), 2, BackupPlacement.NONE);
+
+    assertThat(IntStream.range(0, KeyGroups.COUNT).mapToObj(placement::getHolders))
+        .allMatch(holders -> Set.copyOf(holders).size() == 2);
+    assertThat(Set.copyOf(placement.getOutputHolders(1))).hasSize(2);
+  }
+
+  @Test
   void dividesALostRangeBetweenBothBackups() {
     List<WorkerDescriptor> workers = createWorkers(200, 8);
     Assignment assignment = assignEvenly(workers);

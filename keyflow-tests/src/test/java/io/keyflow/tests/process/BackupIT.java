@@ -3,6 +3,7 @@ package io.keyflow.tests.process;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.io.CleanupMode.ON_SUCCESS;
 
+import java.util.HashMap;
 import io.keyflow.bench.check.Event;
 import io.keyflow.coordinator.status.CheckpointKind;
 import io.keyflow.coordinator.status.ClusterStatus;
@@ -53,6 +54,32 @@ class BackupIT {
       assertThat(after.restoredCheckpointId())
           .isGreaterThanOrEqualTo(before.replicatedCheckpointId());
       assertThat(after.completedCheckpointId()).isEqualTo(before.completedCheckpointId());
+      Files.delete(store);
+      Files.move(movedStore, store);
+      cluster.verifyPromises();
+    }
+  }
+
+  /** M10. The second worker is lost before the promoted key groups can have new seeds. */
+  @Test
+  void survivesTwoLossesInSuccessionWithTwoBackupsAndWithoutTheStore(
+      @TempDir(cleanup = ON_SUCCESS) Path directory) throws Exception {
+    Map<String, String> settings = new HashMap<>(SETTINGS);
+    settings.put("checkpoint.backup-count", "2");
+    try (var cluster = new ClusterFixture(directory, 4, settings)) {
+      cluster.startLoad();
+      ClusterStatus before =
+          waitUntilReplicated(cluster, List.of("worker-0", "worker-1", "worker-2", "worker-3"));
+      Path store = cluster.getProcesses().getDirectory().resolve("checkpoints");
+      Path movedStore = Files.move(store, directory.resolve("moved-store"));
+      Files.createFile(store);
+
+      cluster.getProcesses().killNode("worker-0");
+      cluster.getAdmin().waitForStatus("an attempt", status -> status.attempt() > before.attempt());
+      cluster.getProcesses().killNode("worker-1");
+
+      assertThat(waitUntilServedBy(cluster, 2).restoredCheckpointKind())
+          .isEqualTo(CheckpointKind.REPLICATED);
       Files.delete(store);
       Files.move(movedStore, store);
       cluster.verifyPromises();
