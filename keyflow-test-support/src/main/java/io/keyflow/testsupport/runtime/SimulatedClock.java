@@ -1,5 +1,6 @@
 package io.keyflow.testsupport.runtime;
 
+import java.lang.management.ManagementFactory;
 import io.keyflow.runtime.SynchronizedClock;
 import java.time.Duration;
 import java.util.function.ObjLongConsumer;
@@ -15,6 +16,9 @@ public final class SimulatedClock extends SynchronizedClock {
 
   private static final long NO_TASK = Long.MIN_VALUE;
 
+  /** A longer task may contain a garbage collection, so it is charged only its CPU time. */
+  private static final long MIN_PAUSE_NANOS = 10_000_000;
+
   private final EventQueue events;
   private final long originNanos;
   private final double rate;
@@ -24,6 +28,7 @@ public final class SimulatedClock extends SynchronizedClock {
   private long stoppedNanos;
   private @Nullable ObjLongConsumer<String> costListener;
   private long realTaskStartNanos = NO_TASK;
+  private long taskStartCpuNanos;
 
   SimulatedClock(EventQueue events) {
     this.events = events;
@@ -69,7 +74,15 @@ public final class SimulatedClock extends SynchronizedClock {
   }
 
   private long getRealTaskNanos() {
-    return realTaskStartNanos == NO_TASK ? 0 : System.nanoTime() - realTaskStartNanos;
+    if (realTaskStartNanos == NO_TASK) {
+      return 0;
+    }
+    long elapsedNanos = System.nanoTime() - realTaskStartNanos;
+    return elapsedNanos < MIN_PAUSE_NANOS ? elapsedNanos : readCpuNanos() - taskStartCpuNanos;
+  }
+
+  private static long readCpuNanos() {
+    return ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime();
   }
 
   public void setWallOffset(Duration offset) {
@@ -95,7 +108,10 @@ public final class SimulatedClock extends SynchronizedClock {
   long measureCost(String threadName, Runnable task) {
     long suspendedTaskCostNanos = taskCostNanos;
     taskCostNanos = 0;
-    realTaskStartNanos = costListener == null ? NO_TASK : System.nanoTime();
+    if (costListener != null) {
+      taskStartCpuNanos = readCpuNanos();
+      realTaskStartNanos = System.nanoTime();
+    }
     task.run();
     long realNanos = getRealTaskNanos();
     realTaskStartNanos = NO_TASK;

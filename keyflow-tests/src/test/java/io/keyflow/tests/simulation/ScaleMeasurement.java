@@ -24,11 +24,12 @@ public final class ScaleMeasurement {
   private static final int LOSS_COUNT = 3;
   private static final Duration STEADY_DURATION = Duration.ofSeconds(4);
 
-  private final EventQueue events = new EventQueue(1, Timing.JITTER, _ -> {});
+  private final EventQueue events = new EventQueue(1, Timing.JITTER, this::recordTrace);
   private final Map<String, LongSummaryStatistics> nanosByThread = new TreeMap<>();
   private final SimulatedCluster cluster;
   private final ClusterDriver driver;
   private final int workerCount;
+  private String lastCatchUp = "";
 
   private ScaleMeasurement(int workerCount) {
     this.workerCount = workerCount;
@@ -69,10 +70,15 @@ public final class ScaleMeasurement {
       loseMachine(1 + lossIndex);
       Duration duration = driver.waitUntilServing(assignmentCount + 1);
       printCosts("Recovery " + driver.getStatus().recoveries().getLast(), duration);
+      System.out.println("  Last: " + lastCatchUp);
       waitUntilProtected();
       events.runFor(Duration.ofSeconds(1));
       nanosByThread.clear();
     }
+  }
+
+  private void recordTrace(String line) {
+    lastCatchUp = line.contains("attempt_caught_up") ? line : lastCatchUp;
   }
 
   private void waitUntilProtected() {
