@@ -10,12 +10,12 @@ import java.util.regex.Pattern;
  * @param host a DNS name, an IPv4 address, or an IPv6 address without brackets
  */
 public record Endpoint(String host, int port) {
-  private static final Pattern HOST = Pattern.compile("[A-Za-z0-9._:%-]{1,253}");
+  private static final int MAX_HOST_LENGTH = 253;
   private static final Pattern HOST_AND_PORT = Pattern.compile("(?:\\[(.+)]|([^:]+)):(\\d{1,5})");
   private static final int MAX_PORT = 65_535;
 
   public Endpoint {
-    if (!HOST.matcher(host).matches()) {
+    if (!isValidHost(host)) {
       throw new IllegalArgumentException(
           "Invalid host \"%s\": expected a DNS name or an IP address".formatted(host));
     }
@@ -36,6 +36,17 @@ public record Endpoint(String host, int port) {
     return new Endpoint(
         requireNonNull(matcher.group(hostGroup)),
         Integer.parseInt(requireNonNull(matcher.group(3))));
+  }
+
+  /** A regular expression took a third of a worker's time to prepare a recovery of 2,000 workers. */
+  private static boolean isValidHost(String host) {
+    for (int index = 0; index < host.length(); index++) {
+      char character = host.charAt(index);
+      if (character > 'z' || !(Character.isLetterOrDigit(character) || "._:%-".indexOf(character) >= 0)) {
+        return false;
+      }
+    }
+    return !host.isEmpty() && host.length() <= MAX_HOST_LENGTH;
   }
 
   /** Returns the form that {@link #parse} accepts. */

@@ -69,7 +69,7 @@ final class CheckpointHistory {
             "worker_count", checkpoint.getHoldingsCount(),
             "unprotected_key_group_count",
                 context.getConfig().keyGroupCount()
-                    - new BackupCoverage(context.getMetadata()).countKeyGroups(1),
+                    - context.getBackupCoverage().countKeyGroups(1),
             "duration_ms",
                 Math.max(0, context.getWallMillis() - checkpoint.getTriggerTimeMillis())));
   }

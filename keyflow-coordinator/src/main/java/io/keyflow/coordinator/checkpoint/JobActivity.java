@@ -1,5 +1,6 @@
 package io.keyflow.coordinator.checkpoint;
 
+import io.keyflow.coordinator.metadata.ReplicaIndex;
 import io.keyflow.coordinator.leader.LeaderContext;
 import io.keyflow.coordinator.membership.Membership;
 import io.keyflow.coordinator.membership.WorkerSession;
@@ -36,7 +37,7 @@ final class JobActivity {
     ClusterMetadata metadata = context.getMetadata();
     return context.getMillisSince(lastChangeNanos) >= IDLE_DELAY.toMillis()
         && metadata.getReplicatedCheckpoint().getCheckpointId() > lastIdAtChange
-        && BackupCoverage.ofCurrentCheckpoint(metadata).collectPromotableKeyGroups().cardinality()
+        && ReplicaIndex.isCurrent(metadata) && context.getBackupCoverage().collectPromotableKeyGroups().cardinality()
             == context.getConfig().keyGroupCount();
   }
 

@@ -52,7 +52,7 @@ public final class ControlLoop implements Executor {
         () -> {
           if (!isStopped) {
             task.run();
-            requestStep();
+            requestBatchedStep();
           }
         });
   }
@@ -66,7 +66,7 @@ public final class ControlLoop implements Executor {
   }
 
   /**
-   * Requests a step for a worker's message. A step takes time in proportion to the worker count, so
+   * Requests a step for a worker's message or a call's result. A step takes time in proportion to the worker count, so
    * the messages that arrive soon after one share the next.
    */
   public void requestBatchedStep() {

@@ -1,5 +1,6 @@
 package io.keyflow.coordinator.leader;
 
+import io.keyflow.coordinator.metadata.BackupCoverage;
 import io.keyflow.api.connector.CheckpointStore;
 import io.keyflow.coordinator.config.CoordinatorConfig;
 import io.keyflow.coordinator.config.LoadedJobs;
@@ -38,6 +39,7 @@ public final class LeaderContext {
   private final ReplicatedLog log;
   private final ControlLoop loop;
   private ClusterMetadata metadata = ClusterMetadata.getDefaultInstance();
+  private @Nullable BackupCoverage backupCoverage;
   private @Nullable OversizedCommandException oversizedCommand;
   private long oversizedCommandNanos;
   private StoreAccess storeAccess = StoreAccess.UNVERIFIED;
@@ -91,8 +93,21 @@ public final class LeaderContext {
     return metadata;
   }
 
+  @SuppressWarnings("ReferenceEquality") // A log entry keeps the messages that it does not change.
   public void setMetadata(ClusterMetadata metadata) {
+    if (metadata.getReplicatedCheckpoint() != this.metadata.getReplicatedCheckpoint()
+        || metadata.getAttempt() != this.metadata.getAttempt()) {
+      backupCoverage = null;
+    }
     this.metadata = metadata;
+  }
+
+  /** Returns that of the replicated checkpoint, even if no recovery could use it. */
+  public BackupCoverage getBackupCoverage() {
+    if (backupCoverage == null) {
+      backupCoverage = new BackupCoverage(metadata);
+    }
+    return backupCoverage;
   }
 
   /** Returns whether the cluster may write to its store, its sinks and its consumer group (C8). */

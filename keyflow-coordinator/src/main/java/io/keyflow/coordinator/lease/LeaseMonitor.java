@@ -23,6 +23,9 @@ public final class LeaseMonitor implements LeaderComponent {
   /** Covers the round trips of an attempt in which every earlier lease is released. */
   private static final long ORDINARY_ACTIVATION_MILLIS = 100;
 
+  /** The heartbeat interval, within which a further scan of all members finds nothing new. */
+  private static final Duration GAP_CHECK_INTERVAL = Duration.ofMillis(50);
+
   private final LeaderContext context;
   private final Membership membership;
   private final CommandWriter writer;
@@ -30,6 +33,8 @@ public final class LeaseMonitor implements LeaderComponent {
   private boolean isActivated;
   private long attemptStartNanos;
   private long lastLeaseNanos;
+  private long nextGapCheckNanos = Long.MIN_VALUE;
+  private long maxGapNanos;
 
   public LeaseMonitor(LeaderContext context, Membership membership) {
     this.context = context;
@@ -56,12 +61,15 @@ public final class LeaseMonitor implements LeaderComponent {
 
   @Override
   public void advance() {
-    long maxGapNanos =
-        membership.getMembers().stream()
-            .mapToLong(
-                member -> member.getLiveness().getLatestHeartbeat().request().getRenewalGapNanos())
-            .max()
-            .orElse(0);
+    if (context.getNowNanos() >= nextGapCheckNanos || !attempt.equals(context.getAttemptNumber())) {
+      nextGapCheckNanos = context.getNowNanos() + GAP_CHECK_INTERVAL.toNanos();
+      maxGapNanos =
+          membership.getMembers().stream()
+              .mapToLong(
+                  member -> member.getLiveness().getLatestHeartbeat().request().getRenewalGapNanos())
+              .max()
+              .orElse(0);
+    }
     long durationNanos = context.getConfig().lease().selectDurationNanos(maxGapNanos);
     if (context.getMetadata().getMaxLeaseDurationNanos() < durationNanos) {
       writer.proposeCommand(

@@ -33,7 +33,8 @@ public final class BackupCoverage {
           machineIndexes.computeIfAbsent(
               share.getWorker().getMachine(), _ -> machineIndexes.size() + 1));
     }
-    machineCount = machineIndexes.size();
+    boolean hasOneMachine = machineIndexes.size() == 1;
+    machineCount = hasOneMachine ? machineByMember.size() : machineIndexes.size();
     List<Holding> holdings = metadata.getReplicatedCheckpoint().getHoldingsList();
     Map<Long, Integer> machineByParticipant = new HashMap<>();
     for (Holding holding : holdings) {
@@ -41,20 +42,12 @@ public final class BackupCoverage {
       int ownIndex = machineCount + machineByParticipant.size() + 1;
       machineByParticipant.put(
           holding.getIncarnation(),
-          machineCount == 1
+          hasOneMachine
               ? ownIndex
               : machineByMember.getOrDefault(holding.getIncarnation(), ownIndex));
     }
     int[] lastMachineByKeyGroup = new int[KeyGroups.COUNT];
     holdings.forEach(holding -> addBackups(holding, machineByParticipant, lastMachineByKeyGroup));
-  }
-
-  /** Returns the coverage that a recovery could use, which is none unless it is current. */
-  public static BackupCoverage ofCurrentCheckpoint(ClusterMetadata metadata) {
-    return new BackupCoverage(
-        ReplicaIndex.isCurrent(metadata)
-            ? metadata
-            : ClusterMetadata.newBuilder().setAttempt(metadata.getAttempt()).build());
   }
 
   /** Returns how many of {@code backupCount} backups the job's machines allow, at least 1. */

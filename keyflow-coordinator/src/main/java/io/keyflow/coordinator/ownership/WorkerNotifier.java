@@ -1,5 +1,7 @@
 package io.keyflow.coordinator.ownership;
 
+import io.keyflow.protocol.rejected.Resubmission;
+import io.keyflow.protocol.metadata.RetainedWorker;
 import io.keyflow.coordinator.leader.LeaderComponent;
 import io.keyflow.coordinator.leader.LeaderContext;
 import io.keyflow.coordinator.leader.StepPhase;
@@ -32,7 +34,12 @@ public final class WorkerNotifier implements LeaderComponent {
   /** Bounds the size of the state that every worker receives. */
   private static final int MAX_PAUSED_MEMBER_COUNT = 64;
 
-  private record SentState(ClusterState state, int connectionCount) {}
+  /** The fields in which the states of two workers can differ. */
+  private record OwnFields(
+      DrainState drainState, long drainProgress, long handoffEpoch, List<Resubmission> resubmissions) {}
+
+  /** {@code sharedVersion} changes with the other fields that a worker must learn at once. */
+  private record SentState(long sharedVersion, OwnFields own, int connectionCount) {}
 
   private final LeaderContext context;
   private final Membership membership;
@@ -43,6 +50,8 @@ public final class WorkerNotifier implements LeaderComponent {
   private final Set<WorkerSession> workersAwaitingReply = new LinkedHashSet<>();
   private final Map<WorkerSession, SentState> sentStates = new HashMap<>();
 
+  private ClusterState urgentSharedFields = ClusterState.getDefaultInstance();
+  private long sharedVersion;
   private long repetitionNanos;
   private long nextStateCheckNanos;
   private ClusterMetadata notified;
@@ -133,36 +142,55 @@ public final class WorkerNotifier implements LeaderComponent {
             .setSuspended(metadata.getSuspended())
             .setReplaced(context.isReplaced())
             .setRestartSafe(isRestartSafe.getAsBoolean())
-            .setHandoffEpoch(metadata.getHandoff().getEpoch())
             .build();
+    // The next trigger or repetition is early enough for the cleared fields.
+    ClusterState urgent =
+        shared.toBuilder()
+            .clearReplicatedCheckpointId()
+            .clearRestoringWorkerCount()
+            .clearReplaced()
+            .build();
+    if (!urgent.equals(urgentSharedFields)) {
+      urgentSharedFields = urgent;
+      sharedVersion++;
+    }
+    Map<OwnFields, ClusterState> states = new HashMap<>();
     for (WorkerSession worker : recipients) {
-      ClusterState.Builder state = shared.toBuilder().setDrainState(getDrainState(worker));
-      // It runs its tasks, and so keeps its output, for as long as it is in its handoff.
-      MetadataQueries.findRetainedWorker(metadata, worker.getIncarnation())
-          .ifPresent(retained -> state.setHandoffEpoch(retained.getHandoffEpoch()));
-      if (state.getDrainState() == DrainState.DRAIN_STATE_IN_PROGRESS) {
-        state.setDrainProgress(drainProgress.getAsLong());
-      }
-
-      if (context.getAssignment().getWorkersCount() > 0
-          && context.getAssignment().getWorkers(0).getWorker().getIncarnation()
-              == worker.getIncarnation()) {
-        state.addAllResubmissions(OutputQueries.listPendingResubmissions(metadata));
-      }
-      ClusterState current = state.build();
-      // The next trigger or repetition is early enough for the cleared fields.
-      var sent =
-          new SentState(
-              state
-                  .clearReplicatedCheckpointId()
-                  .clearRestoringWorkerCount()
-                  .clearReplaced()
-                  .build(),
-              worker.getConnectionCount());
+      var sent = new SentState(sharedVersion, getOwnFields(worker), worker.getConnectionCount());
       if (worker.isConnected() && !sent.equals(sentStates.put(worker, sent))) {
-        worker.sendMessage(CoordinatorMessage.newBuilder().setClusterState(current));
+        worker.sendMessage(
+            CoordinatorMessage.newBuilder()
+                .setClusterState(states.computeIfAbsent(sent.own(), own -> addFields(shared, own))));
       }
     }
+  }
+
+  private OwnFields getOwnFields(WorkerSession worker) {
+    ClusterMetadata metadata = context.getMetadata();
+    DrainState drainState = getDrainState(worker);
+    boolean isFirstOwner =
+        context.getAssignment().getWorkersCount() > 0
+            && context.getAssignment().getWorkers(0).getWorker().getIncarnation()
+                == worker.getIncarnation();
+    // A retained worker runs its tasks, and so keeps its output, for as long as it is in its handoff.
+    long handoffEpoch =
+        MetadataQueries.findRetainedWorker(metadata, worker.getIncarnation())
+            .map(RetainedWorker::getHandoffEpoch)
+            .orElse(metadata.getHandoff().getEpoch());
+    return new OwnFields(
+        drainState,
+        drainState == DrainState.DRAIN_STATE_IN_PROGRESS ? drainProgress.getAsLong() : 0,
+        handoffEpoch,
+        isFirstOwner ? OutputQueries.listPendingResubmissions(metadata) : List.of());
+  }
+
+  private static ClusterState addFields(ClusterState shared, OwnFields own) {
+    return shared.toBuilder()
+        .setDrainState(own.drainState())
+        .setDrainProgress(own.drainProgress())
+        .setHandoffEpoch(own.handoffEpoch())
+        .addAllResubmissions(own.resubmissions())
+        .build();
   }
 
   private DrainState getDrainState(WorkerSession worker) {

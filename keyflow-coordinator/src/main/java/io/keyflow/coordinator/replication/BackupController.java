@@ -43,6 +43,9 @@ public final class BackupController implements LeaderComponent {
   /** State sizes and capacities change, so whether the backups fit is checked again. */
   private static final Duration REPLAN_INTERVAL = Duration.ofSeconds(5);
 
+  /** A check visits every worker, so the steps between two log entries share one. */
+  private static final Duration CHECK_INTERVAL = Duration.ofMillis(50);
+
   /** Backups that have been missing for this long delay nothing else. */
   private static final Duration SEEDING_TIMEOUT = Duration.ofSeconds(60);
 
@@ -69,6 +72,8 @@ public final class BackupController implements LeaderComponent {
   private @Nullable PlanInput sentInput;
 
   private Set<Long> owners;
+  private @Nullable ClusterMetadata checkedMetadata;
+  private long checkNanos;
   private long planNanos;
   private long seedingStartNanos;
 
@@ -113,6 +118,11 @@ public final class BackupController implements LeaderComponent {
   @Override
   public void advance() {
     ClusterMetadata metadata = context.getMetadata();
+    if (!isCheckDue(metadata)) {
+      return;
+    }
+    checkedMetadata = metadata;
+    checkNanos = context.getNowNanos();
     sentInput = null;
     long barrierId = metadata.getHandoff().getCheckpointId();
     if (barrierId > 0 && metadata.getReplicatedCheckpoint().getCheckpointId() <= barrierId) {
@@ -136,12 +146,18 @@ public final class BackupController implements LeaderComponent {
   public void collectWaitReasons(List<WaitReason> reasons) {
     if (sentInput != null) {
       ProtectionReport.collectWaitReasons(
-          context.getMetadata(),
-          context.getConfig().checkpoint().backupCount(),
+          context,
           membership,
           plan.placement(),
           reasons);
     }
+  }
+
+  @SuppressWarnings("ReferenceEquality") // Each log entry yields a new instance.
+  private boolean isCheckDue(ClusterMetadata metadata) {
+    return metadata != checkedMetadata
+        || metadata.hasHandoff()
+        || context.getMillisSince(checkNanos) >= CHECK_INTERVAL.toMillis();
   }
 
   private PlanInput createPlanInput() {
@@ -250,6 +266,7 @@ public final class BackupController implements LeaderComponent {
     planNanos = context.getNowNanos();
     seedingStartNanos = input.equals(placedInput) ? seedingStartNanos : planNanos;
     placedInput = input;
+    checkedMetadata = null;
     plan = planned;
     sender.setPlacement(planned.placement(), planned.transition());
   }

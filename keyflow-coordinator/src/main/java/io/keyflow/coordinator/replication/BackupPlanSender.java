@@ -58,6 +58,7 @@ final class BackupPlanSender {
   private OwnershipEpoch lastEpoch = OwnershipEpoch.NONE;
   private long placementVersion;
   private long listedCheckpointId = -1;
+  private int unlistedCopyCount;
 
   BackupPlanSender(LeaderContext context, Membership membership) {
     this.context = context;
@@ -73,7 +74,7 @@ final class BackupPlanSender {
 
   /** Returns the number of placed copies that the replicated checkpoint does not list. */
   int countUnlistedCopies() {
-    return plans.values().stream().mapToInt(plan -> plan.unlistedCopyCount).sum();
+    return unlistedCopyCount;
   }
 
   /** Returns the same for the copies that the handoff in preparation requires. */
@@ -95,6 +96,7 @@ final class BackupPlanSender {
     }
     membership.getMembers().forEach(this::sendPlanIfChanged);
     membership.getJoiners().forEach(this::sendPlanIfChanged);
+    unlistedCopyCount = plans.values().stream().mapToInt(plan -> plan.unlistedCopyCount).sum();
   }
 
   /** An attempt ends every plan, and a cancelled handoff those of the workers that were joining. */

@@ -1,5 +1,6 @@
 package io.keyflow.coordinator.replication;
 
+import io.keyflow.coordinator.leader.LeaderContext;
 import io.keyflow.coordinator.assignment.BackupPlacement;
 import io.keyflow.coordinator.membership.Membership;
 import io.keyflow.coordinator.membership.WorkerSession;
@@ -24,18 +25,17 @@ final class ProtectionReport {
   private ProtectionReport() {}
 
   static void collectWaitReasons(
-      ClusterMetadata metadata,
-      int backupCount,
+      LeaderContext context,
       Membership membership,
       BackupPlacement placement,
       List<WaitReason> reasons) {
     // A job on one worker has no backups by design.
-    if (metadata.getAttempt().getAssignment().getWorkersCount() <= 1) {
+    if (context.getAssignment().getWorkersCount() <= 1) {
       return;
     }
-    var coverage = new BackupCoverage(metadata);
+    BackupCoverage coverage = context.getBackupCoverage();
     BitSet promotable = coverage.collectPromotableKeyGroups();
-    int possibleCount = coverage.limitBackupCount(backupCount);
+    int possibleCount = coverage.limitBackupCount(context.getConfig().checkpoint().backupCount());
     BitSet complete = possibleCount == 1 ? promotable : coverage.collectKeyGroups(possibleCount);
     membership.getMembers().stream()
         .flatMap(

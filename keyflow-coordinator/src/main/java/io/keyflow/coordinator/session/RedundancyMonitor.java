@@ -1,5 +1,6 @@
 package io.keyflow.coordinator.session;
 
+import io.keyflow.coordinator.metadata.ReplicaIndex;
 import io.keyflow.coordinator.health.FollowerViews;
 import io.keyflow.coordinator.leader.LeaderComponent;
 import io.keyflow.coordinator.leader.LeaderContext;
@@ -60,12 +61,12 @@ final class RedundancyMonitor implements LeaderComponent {
   }
 
   int countUnprotectedKeyGroups() {
-    return context.getConfig().keyGroupCount() - createCoverage().countKeyGroups(1);
+    return countKeyGroupsBelow(1);
   }
 
   /** Counts those that have fewer than {@code checkpoint.backup-count} backups. */
   int countUnderprotectedKeyGroups() {
-    return context.getConfig().keyGroupCount() - createCoverage().countKeyGroups(getBackupCount());
+    return countKeyGroupsBelow(getBackupCount());
   }
 
   List<CoordinatorStatus> listCoordinators() {
@@ -135,8 +136,8 @@ final class RedundancyMonitor implements LeaderComponent {
     if (!context.getConfig().checkpoint().backups()) {
       return ", because checkpoint.backups is false or checkpoint.backup-count is 0";
     }
-    BackupCoverage coverage = createCoverage();
-    if (coverage.collectPromotableKeyGroups().cardinality() > coverage.countKeyGroups(1)) {
+    BackupCoverage coverage = context.getBackupCoverage();
+    if (ReplicaIndex.isCurrent(context.getMetadata()) && coverage.collectPromotableKeyGroups().cardinality() > coverage.countKeyGroups(1)) {
       return " on another machine. If this lasts, add machines or memory";
     }
     return membership.getMembers().size() == 1 ? ", because the job has only one worker" : "";
@@ -144,13 +145,14 @@ final class RedundancyMonitor implements LeaderComponent {
 
   /** A cluster of too few machines for all backups must not block a rolling restart forever. */
   private int countKeyGroupsWithoutPossibleBackups() {
-    BackupCoverage coverage = createCoverage();
-    return context.getConfig().keyGroupCount()
-        - coverage.countKeyGroups(coverage.limitBackupCount(getBackupCount()));
+    return countKeyGroupsBelow(context.getBackupCoverage().limitBackupCount(getBackupCount()));
   }
 
-  private BackupCoverage createCoverage() {
-    return BackupCoverage.ofCurrentCheckpoint(context.getMetadata());
+  private int countKeyGroupsBelow(int backupCount) {
+    return context.getConfig().keyGroupCount()
+        - (ReplicaIndex.isCurrent(context.getMetadata())
+            ? context.getBackupCoverage().countKeyGroups(Math.max(1, backupCount))
+            : 0);
   }
 
   private int getBackupCount() {

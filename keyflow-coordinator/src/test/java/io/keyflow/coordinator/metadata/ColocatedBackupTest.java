@@ -48,6 +48,6 @@ class ColocatedBackupTest {
         .addBackupsBuilder()
         .setHolderIncarnation(holderIncarnation)
         .setKeyGroups(keyGroups);
-    return BackupCoverage.ofCurrentCheckpoint(metadata.build()).countKeyGroups(1);
+    return new BackupCoverage(metadata.build()).countKeyGroups(1);
   }
 }

@@ -49,7 +49,7 @@ class ProtectionScenarioTest extends SimulationScenario {
       int workerCount, int workersPerMachine, int backupCount) {
     startProtectedCluster(workerCount, workersPerMachine, backupCount);
     int keyGroupCount =
-        BackupCoverage.ofCurrentCheckpoint(cluster.getMetadata()).countKeyGroups(backupCount);
+        new BackupCoverage(cluster.getMetadata()).countKeyGroups(backupCount);
     cluster
         .getConsensus()
         .getCommittedState()
@@ -57,12 +57,12 @@ class ProtectionScenarioTest extends SimulationScenario {
             metadata ->
                 events.checkInvariant(
                     !MetadataQueries.isReplicatedCheckpointLatest(metadata)
-                        || BackupCoverage.ofCurrentCheckpoint(metadata).countKeyGroups(backupCount)
-                            == keyGroupCount,
+                        || (ReplicaIndex.isCurrent(metadata) && new BackupCoverage(metadata).countKeyGroups(backupCount)
+                            == keyGroupCount),
                     () ->
                         "M7: only %d key groups are protected"
                             .formatted(
-                                BackupCoverage.ofCurrentCheckpoint(metadata)
+                                new BackupCoverage(metadata)
                                     .countKeyGroups(backupCount))));
 
     cluster.addCoordinatorEventListener(
