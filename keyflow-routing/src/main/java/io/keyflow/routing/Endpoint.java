@@ -38,11 +38,14 @@ public record Endpoint(String host, int port) {
         Integer.parseInt(requireNonNull(matcher.group(3))));
   }
 
-  /** A regular expression took a third of a worker's time to prepare a recovery of 2,000 workers. */
+  /**
+   * A regular expression took a third of a worker's time to prepare a recovery of 2,000 workers.
+   */
   private static boolean isValidHost(String host) {
     for (int index = 0; index < host.length(); index++) {
       char character = host.charAt(index);
-      if (character > 'z' || !(Character.isLetterOrDigit(character) || "._:%-".indexOf(character) >= 0)) {
+      if (character > 'z'
+          || !(Character.isLetterOrDigit(character) || "._:%-".indexOf(character) >= 0)) {
         return false;
       }
     }

@@ -4,7 +4,6 @@ import static java.util.Objects.requireNonNull;
 
 import io.keyflow.coordinator.leader.LeaderContext;
 import io.keyflow.coordinator.membership.WorkerSession;
-import io.keyflow.coordinator.metadata.BackupCoverage;
 import io.keyflow.coordinator.metadata.MetadataQueries;
 import io.keyflow.coordinator.status.CheckpointStatus;
 import io.keyflow.protocol.metadata.CompletedCheckpoint;
@@ -68,8 +67,7 @@ final class CheckpointHistory {
             "epoch", checkpoint.getEpoch(),
             "worker_count", checkpoint.getHoldingsCount(),
             "unprotected_key_group_count",
-                context.getConfig().keyGroupCount()
-                    - context.getBackupCoverage().countKeyGroups(1),
+                context.getConfig().keyGroupCount() - context.getBackupCoverage().countKeyGroups(1),
             "duration_ms",
                 Math.max(0, context.getWallMillis() - checkpoint.getTriggerTimeMillis())));
   }

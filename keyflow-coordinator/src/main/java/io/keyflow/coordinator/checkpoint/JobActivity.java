@@ -1,11 +1,10 @@
 package io.keyflow.coordinator.checkpoint;
 
-import io.keyflow.coordinator.metadata.ReplicaIndex;
 import io.keyflow.coordinator.leader.LeaderContext;
 import io.keyflow.coordinator.membership.Membership;
 import io.keyflow.coordinator.membership.WorkerSession;
-import io.keyflow.coordinator.metadata.BackupCoverage;
 import io.keyflow.coordinator.metadata.MetadataQueries;
+import io.keyflow.coordinator.metadata.ReplicaIndex;
 import io.keyflow.protocol.control.WorkerStatistics;
 import io.keyflow.protocol.id.OwnershipEpoch;
 import io.keyflow.protocol.metadata.ClusterMetadata;
@@ -37,7 +36,8 @@ final class JobActivity {
     ClusterMetadata metadata = context.getMetadata();
     return context.getMillisSince(lastChangeNanos) >= IDLE_DELAY.toMillis()
         && metadata.getReplicatedCheckpoint().getCheckpointId() > lastIdAtChange
-        && ReplicaIndex.isCurrent(metadata) && context.getBackupCoverage().collectPromotableKeyGroups().cardinality()
+        && ReplicaIndex.isCurrent(metadata)
+        && context.getBackupCoverage().collectPromotableKeyGroups().cardinality()
             == context.getConfig().keyGroupCount();
   }
 

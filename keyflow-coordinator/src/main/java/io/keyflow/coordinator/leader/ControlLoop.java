@@ -66,8 +66,8 @@ public final class ControlLoop implements Executor {
   }
 
   /**
-   * Requests a step for a worker's message or a call's result. A step takes time in proportion to the worker count, so
-   * the messages that arrive soon after one share the next.
+   * Requests a step for a worker's message or a call's result. A step takes time in proportion to
+   * the worker count, so the messages that arrive soon after one share the next.
    */
   public void requestBatchedStep() {
     if (clock.getElapsedNanos() >= nextMessageStepNanos) {

@@ -1,10 +1,10 @@
 package io.keyflow.coordinator.leader;
 
-import io.keyflow.coordinator.metadata.BackupCoverage;
 import io.keyflow.api.connector.CheckpointStore;
 import io.keyflow.coordinator.config.CoordinatorConfig;
 import io.keyflow.coordinator.config.LoadedJobs;
 import io.keyflow.coordinator.log.ReplicatedLog;
+import io.keyflow.coordinator.metadata.BackupCoverage;
 import io.keyflow.coordinator.metadata.LogEntries;
 import io.keyflow.coordinator.metadata.MetadataQueries;
 import io.keyflow.protocol.control.Assignment;

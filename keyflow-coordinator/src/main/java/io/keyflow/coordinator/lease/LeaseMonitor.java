@@ -66,7 +66,8 @@ public final class LeaseMonitor implements LeaderComponent {
       maxGapNanos =
           membership.getMembers().stream()
               .mapToLong(
-                  member -> member.getLiveness().getLatestHeartbeat().request().getRenewalGapNanos())
+                  member ->
+                      member.getLiveness().getLatestHeartbeat().request().getRenewalGapNanos())
               .max()
               .orElse(0);
     }

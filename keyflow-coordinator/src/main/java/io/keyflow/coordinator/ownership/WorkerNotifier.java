@@ -1,7 +1,5 @@
 package io.keyflow.coordinator.ownership;
 
-import io.keyflow.protocol.rejected.Resubmission;
-import io.keyflow.protocol.metadata.RetainedWorker;
 import io.keyflow.coordinator.leader.LeaderComponent;
 import io.keyflow.coordinator.leader.LeaderContext;
 import io.keyflow.coordinator.leader.StepPhase;
@@ -14,6 +12,8 @@ import io.keyflow.protocol.control.ClusterState;
 import io.keyflow.protocol.control.CoordinatorMessage;
 import io.keyflow.protocol.control.DrainState;
 import io.keyflow.protocol.metadata.ClusterMetadata;
+import io.keyflow.protocol.metadata.RetainedWorker;
+import io.keyflow.protocol.rejected.Resubmission;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
@@ -36,7 +36,10 @@ public final class WorkerNotifier implements LeaderComponent {
 
   /** The fields in which the states of two workers can differ. */
   private record OwnFields(
-      DrainState drainState, long drainProgress, long handoffEpoch, List<Resubmission> resubmissions) {}
+      DrainState drainState,
+      long drainProgress,
+      long handoffEpoch,
+      List<Resubmission> resubmissions) {}
 
   /** {@code sharedVersion} changes with the other fields that a worker must learn at once. */
   private record SentState(long sharedVersion, OwnFields own, int connectionCount) {}
@@ -160,7 +163,8 @@ public final class WorkerNotifier implements LeaderComponent {
       if (worker.isConnected() && !sent.equals(sentStates.put(worker, sent))) {
         worker.sendMessage(
             CoordinatorMessage.newBuilder()
-                .setClusterState(states.computeIfAbsent(sent.own(), own -> addFields(shared, own))));
+                .setClusterState(
+                    states.computeIfAbsent(sent.own(), own -> addFields(shared, own))));
       }
     }
   }
@@ -172,7 +176,8 @@ public final class WorkerNotifier implements LeaderComponent {
         context.getAssignment().getWorkersCount() > 0
             && context.getAssignment().getWorkers(0).getWorker().getIncarnation()
                 == worker.getIncarnation();
-    // A retained worker runs its tasks, and so keeps its output, for as long as it is in its handoff.
+    // A retained worker runs its tasks, and so keeps its output, for as long as it is in its
+    // handoff.
     long handoffEpoch =
         MetadataQueries.findRetainedWorker(metadata, worker.getIncarnation())
             .map(RetainedWorker::getHandoffEpoch)

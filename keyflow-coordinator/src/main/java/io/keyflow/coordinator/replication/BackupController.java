@@ -145,11 +145,7 @@ public final class BackupController implements LeaderComponent {
   @Override
   public void collectWaitReasons(List<WaitReason> reasons) {
     if (sentInput != null) {
-      ProtectionReport.collectWaitReasons(
-          context,
-          membership,
-          plan.placement(),
-          reasons);
+      ProtectionReport.collectWaitReasons(context, membership, plan.placement(), reasons);
     }
   }
 

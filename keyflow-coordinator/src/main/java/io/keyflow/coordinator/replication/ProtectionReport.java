@@ -1,14 +1,13 @@
 package io.keyflow.coordinator.replication;
 
-import io.keyflow.coordinator.leader.LeaderContext;
 import io.keyflow.coordinator.assignment.BackupPlacement;
+import io.keyflow.coordinator.leader.LeaderContext;
 import io.keyflow.coordinator.membership.Membership;
 import io.keyflow.coordinator.membership.WorkerSession;
 import io.keyflow.coordinator.metadata.BackupCoverage;
 import io.keyflow.coordinator.status.WaitReason;
 import io.keyflow.protocol.assignment.KeyGroupSets;
 import io.keyflow.protocol.control.BackupTarget;
-import io.keyflow.protocol.metadata.ClusterMetadata;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;

@@ -1,6 +1,5 @@
 package io.keyflow.coordinator.session;
 
-import io.keyflow.coordinator.metadata.ReplicaIndex;
 import io.keyflow.coordinator.health.FollowerViews;
 import io.keyflow.coordinator.leader.LeaderComponent;
 import io.keyflow.coordinator.leader.LeaderContext;
@@ -8,6 +7,7 @@ import io.keyflow.coordinator.leader.StepPhase;
 import io.keyflow.coordinator.membership.Membership;
 import io.keyflow.coordinator.metadata.BackupCoverage;
 import io.keyflow.coordinator.metadata.MetadataQueries;
+import io.keyflow.coordinator.metadata.ReplicaIndex;
 import io.keyflow.coordinator.replication.BackupController;
 import io.keyflow.coordinator.status.CoordinatorStatus;
 import io.keyflow.protocol.CoordinatorConfigurations;
@@ -137,7 +137,8 @@ final class RedundancyMonitor implements LeaderComponent {
       return ", because checkpoint.backups is false or checkpoint.backup-count is 0";
     }
     BackupCoverage coverage = context.getBackupCoverage();
-    if (ReplicaIndex.isCurrent(context.getMetadata()) && coverage.collectPromotableKeyGroups().cardinality() > coverage.countKeyGroups(1)) {
+    if (ReplicaIndex.isCurrent(context.getMetadata())
+        && coverage.collectPromotableKeyGroups().cardinality() > coverage.countKeyGroups(1)) {
       return " on another machine. If this lasts, add machines or memory";
     }
     return membership.getMembers().size() == 1 ? ", because the job has only one worker" : "";

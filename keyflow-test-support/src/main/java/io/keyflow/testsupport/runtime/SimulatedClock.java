@@ -1,7 +1,7 @@
 package io.keyflow.testsupport.runtime;
 
-import java.lang.management.ManagementFactory;
 import io.keyflow.runtime.SynchronizedClock;
+import java.lang.management.ManagementFactory;
 import java.time.Duration;
 import java.util.function.ObjLongConsumer;
 import org.jspecify.annotations.Nullable;

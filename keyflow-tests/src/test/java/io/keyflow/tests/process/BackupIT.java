@@ -3,12 +3,12 @@ package io.keyflow.tests.process;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.io.CleanupMode.ON_SUCCESS;
 
-import java.util.HashMap;
 import io.keyflow.bench.check.Event;
 import io.keyflow.coordinator.status.CheckpointKind;
 import io.keyflow.coordinator.status.ClusterStatus;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Tag;

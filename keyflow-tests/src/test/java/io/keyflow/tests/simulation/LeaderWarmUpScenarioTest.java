@@ -2,9 +2,9 @@ package io.keyflow.tests.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.keyflow.coordinator.metadata.ReplicaIndex;
 import io.keyflow.coordinator.metadata.BackupCoverage;
 import io.keyflow.coordinator.metadata.MetadataQueries;
+import io.keyflow.coordinator.metadata.ReplicaIndex;
 import io.keyflow.protocol.metadata.ClusterMetadata;
 import io.keyflow.tests.simulation.cluster.SimulatedCoordinator;
 import java.io.IOException;
@@ -26,8 +26,9 @@ class LeaderWarmUpScenarioTest extends SimulationScenario {
         () -> "every key group to have a backup",
         () ->
             !hasBackups
-                || (ReplicaIndex.isCurrent(cluster.getMetadata()) && new BackupCoverage(cluster.getMetadata()).countKeyGroups(1)
-                    == KEY_GROUP_COUNT));
+                || (ReplicaIndex.isCurrent(cluster.getMetadata())
+                    && new BackupCoverage(cluster.getMetadata()).countKeyGroups(1)
+                        == KEY_GROUP_COUNT));
     ClusterMetadata before = cluster.getMetadata();
     long frameCount = cluster.getNetwork().getFrameCount();
     List<String> eventTypes = new ArrayList<>();

@@ -48,8 +48,7 @@ class ProtectionScenarioTest extends SimulationScenario {
   void protectsEveryKeyGroupAtEveryLogEntryOfAJoinAndARollingRestart(
       int workerCount, int workersPerMachine, int backupCount) {
     startProtectedCluster(workerCount, workersPerMachine, backupCount);
-    int keyGroupCount =
-        new BackupCoverage(cluster.getMetadata()).countKeyGroups(backupCount);
+    int keyGroupCount = new BackupCoverage(cluster.getMetadata()).countKeyGroups(backupCount);
     cluster
         .getConsensus()
         .getCommittedState()
@@ -57,13 +56,12 @@ class ProtectionScenarioTest extends SimulationScenario {
             metadata ->
                 events.checkInvariant(
                     !MetadataQueries.isReplicatedCheckpointLatest(metadata)
-                        || (ReplicaIndex.isCurrent(metadata) && new BackupCoverage(metadata).countKeyGroups(backupCount)
-                            == keyGroupCount),
+                        || (ReplicaIndex.isCurrent(metadata)
+                            && new BackupCoverage(metadata).countKeyGroups(backupCount)
+                                == keyGroupCount),
                     () ->
                         "M7: only %d key groups are protected"
-                            .formatted(
-                                new BackupCoverage(metadata)
-                                    .countKeyGroups(backupCount))));
+                            .formatted(new BackupCoverage(metadata).countKeyGroups(backupCount))));
 
     cluster.addCoordinatorEventListener(
         (type, _) -> {

@@ -21,7 +21,8 @@ import java.util.TreeMap;
 public final class ScaleMeasurement {
   private static final int WORKERS_PER_MACHINE = 20;
   private static final int SPLIT_COUNT = 200;
-  private static final int LOSS_COUNT = 3;
+  private static final int LOSS_COUNT = 5;
+  private static final int MAX_LINE_LENGTH = 300;
   private static final Duration STEADY_DURATION = Duration.ofSeconds(4);
 
   private final EventQueue events = new EventQueue(1, Timing.JITTER, this::recordTrace);
@@ -29,7 +30,6 @@ public final class ScaleMeasurement {
   private final SimulatedCluster cluster;
   private final ClusterDriver driver;
   private final int workerCount;
-  private String lastCatchUp = "";
 
   private ScaleMeasurement(int workerCount) {
     this.workerCount = workerCount;
@@ -69,8 +69,7 @@ public final class ScaleMeasurement {
       long assignmentCount = cluster.getAssignmentCount();
       loseMachine(1 + lossIndex);
       Duration duration = driver.waitUntilServing(assignmentCount + 1);
-      printCosts("Recovery " + driver.getStatus().recoveries().getLast(), duration);
-      System.out.println("  Last: " + lastCatchUp);
+      printCosts("Recovery", duration);
       waitUntilProtected();
       events.runFor(Duration.ofSeconds(1));
       nanosByThread.clear();
@@ -78,7 +77,9 @@ public final class ScaleMeasurement {
   }
 
   private void recordTrace(String line) {
-    lastCatchUp = line.contains("attempt_caught_up") ? line : lastCatchUp;
+    if (line.contains(" attempt_started ") || line.contains(" attempt_failed ")) {
+      System.out.println(line.substring(0, Math.min(line.length(), MAX_LINE_LENGTH)));
+    }
   }
 
   private void waitUntilProtected() {
