@@ -28,7 +28,7 @@ final class BatchPacker {
   private static final int BATCHES_PER_WARM_UP = 128;
 
   private final ByteWriter reusedBuffer = new ByteWriter();
-  private int batchCount;
+  private long batchCount;
 
   /** Returns the packed form of the first {@code sizeBytes} of {@code records}. */
   SharedBytes packBatch(byte[] records, int sizeBytes) {
@@ -64,7 +64,7 @@ final class BatchPacker {
       start += HEADER_BYTES + bodyBytes;
     }
     var stored = new SharedBytes(packed.getArray(), packed.getPosition());
-    if (++batchCount % BATCHES_PER_WARM_UP == 0) {
+    if (++batchCount < BATCHES_PER_WARM_UP || batchCount % BATCHES_PER_WARM_UP == 0) {
       unpackBatch(stored, new byte[sizeBytes]); // So that a recovery finds that method compiled.
     }
     return stored;
