@@ -21,6 +21,9 @@ import org.jspecify.annotations.Nullable;
  * <p>Thread ownership: the control thread, except for {@link #getLagMillis}.
  */
 final class DataflowMonitor {
+  /** From this load on, undoing and repeating a fifth of a second takes over 20 ms. */
+  private static final double MIN_COSTLY_REPLAY_CORE_COUNT = 0.05;
+
   private final DataflowSettings settings;
   private final WorkerMemory memory;
   private final Clock clock;
@@ -71,6 +74,11 @@ final class DataflowMonitor {
       }
     }
     return Progress.computeLagMillis(readUpToNanos, clock.getElapsedNanos());
+  }
+
+  /** Returns whether a recovery gains more from a pause of the input than a wrong suspicion loses. */
+  boolean isReplayCostly() {
+    return statistics.getProcessingCoreCount() >= MIN_COSTLY_REPLAY_CORE_COUNT;
   }
 
   CatchUpSample sampleCatchUp() {

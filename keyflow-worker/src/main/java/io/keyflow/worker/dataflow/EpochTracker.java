@@ -1,5 +1,6 @@
 package io.keyflow.worker.dataflow;
 
+import io.keyflow.worker.task.source.SourceTask;
 import io.keyflow.protocol.control.AttemptFailure;
 import io.keyflow.protocol.id.AttemptId;
 import io.keyflow.worker.task.TaskListener;
@@ -21,6 +22,7 @@ final class EpochTracker implements TaskListener {
   private final Executor controlExecutor;
   private final DataflowListener listener;
   private final SnapshotCollector snapshots;
+  private final List<SourceTask<?>> sourceTasks;
   private final List<BitSet> missingKeyGroups;
   private final Phase rollback;
   private final Phase restore;
@@ -41,7 +43,8 @@ final class EpochTracker implements TaskListener {
     this.listener = listener;
     this.snapshots = snapshots;
     int keyedTaskCount = tasks.listKeyedTasks().size();
-    int sourceTaskCount = tasks.listSourceTasks().size();
+    sourceTasks = tasks.listSourceTasks();
+    int sourceTaskCount = sourceTasks.size();
     missingKeyGroups = Stream.generate(BitSet::new).limit(tasks.stages().size()).toList();
     rollback = new Phase(keyedTaskCount, () -> listener.onRolledBack(attempt, missingKeyGroups));
     restore = new Phase(keyedTaskCount, () -> listener.onRestored(attempt));
@@ -81,6 +84,13 @@ final class EpochTracker implements TaskListener {
   @Override
   public void onCaughtUp() {
     controlExecutor.execute(catchUp::countTask);
+  }
+
+  @Override
+  public void onReplayMarker() {
+    for (SourceTask<?> task : sourceTasks) {
+      task.resumeInput();
+    }
   }
 
   @Override

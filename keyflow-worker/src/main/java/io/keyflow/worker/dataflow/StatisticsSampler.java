@@ -32,6 +32,8 @@ final class StatisticsSampler {
   private final double[] undoTurnovers;
   private final BitSet tasksBlockedInWrite = new BitSet();
   private long previousSampleNanos;
+  private long previousProcessingNanos;
+  private double processingCoreCount;
 
   // What turns the tasks' counters into totals since the start of the process.
   private long sourceRecordOffset;
@@ -66,6 +68,9 @@ final class StatisticsSampler {
             .mapToLong(task -> task.getStallNanos(nowNanos))
             .max()
             .orElse(0);
+    long processingNanos = sumProcessingNanos();
+    processingCoreCount = (double) (processingNanos - previousProcessingNanos) / Math.max(1, nowNanos - previousSampleNanos);
+    previousProcessingNanos = processingNanos;
     WorkerStatistics.Builder sample = WorkerStatistics.newBuilder();
     if (sourceTasks.stream().allMatch(SourceTask::isLagCurrent)) {
       sample.setSourceLagEpoch(epoch.value());
@@ -83,7 +88,7 @@ final class StatisticsSampler {
                         task.getStatus().getLag().recordCountNanos()
                             < nowNanos - MAX_SOURCE_LAG_AGE_NANOS))
         .setProcessedRecordCount(countProcessedRecords())
-        .setProcessingNanos(sumProcessingNanos())
+        .setProcessingNanos(processingNanos)
         .setStateBytes(sumOverStages(task -> task.getStateStatistics().stateBytes()))
         .setKeyCount(sumOverStages(task -> task.getStateStatistics().keyCount()))
         .setStateChanged(sumOverStages(task -> task.getStateStatistics().dirtyBytes()) > 0)
@@ -91,6 +96,11 @@ final class StatisticsSampler {
         .setTaskStallMillis(NANOSECONDS.toMillis(stallNanos))
         .setWriteStallMillis(NANOSECONDS.toMillis(sampleWriteStallNanos(nowNanos)))
         .addAllHotKeys(hotKeys.estimateHotKeys());
+  }
+
+  /** Returns the cores that records kept busy in the keyed tasks, between the last two samples. */
+  double getProcessingCoreCount() {
+    return processingCoreCount;
   }
 
   /** One sample could coincide with a short wait for the allocator's lock, so this needs two. */

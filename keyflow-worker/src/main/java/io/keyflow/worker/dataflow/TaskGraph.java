@@ -178,6 +178,11 @@ public final class TaskGraph implements Dataflow {
 
   @Override
   public void prepareAttempt(Assignment assignment, List<SplitPosition> splits) {
+    if (monitor.isReplayCostly()) {
+      for (SourceTask<?> task : tasks.listSourceTasks()) {
+        task.pauseInput();
+      }
+    }
     TaskLauncher.prefetchSplits(tasks, splits);
     exchange.prepareEpoch(epochs.prepareRoutes(assignment));
   }

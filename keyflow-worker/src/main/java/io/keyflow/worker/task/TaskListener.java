@@ -17,6 +17,9 @@ public interface TaskListener {
   /** A task of either kind has passed the catch-up marker (R2). */
   void onCaughtUp();
 
+  /** A keyed task has applied the input before its replay marker, but maybe not its due timers. */
+  void onReplayMarker();
+
   /** A keyed task has finished its replay (R4), or its lag has dropped sharply. */
   void onLagDropped();
 

@@ -1,5 +1,6 @@
 package io.keyflow.worker.dataflow;
 
+import java.time.Duration;
 import static io.keyflow.worker.dataflow.CountingJob.appendEvents;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -19,6 +20,7 @@ class DataflowPrefetchTest {
   private final TestCluster cluster = new TestCluster(2, 1).startJob(this::defineJob, 2, Map.of());
   private final List<TestWorker> survivors = cluster.workers.subList(0, 1);
   private int decodedEventCount;
+  private boolean isSlow;
 
   @BeforeEach
   void processEventsAroundACheckpoint() {
@@ -95,11 +97,45 @@ class DataflowPrefetchTest {
     assertThat(cluster.sumCounts(0)).isEqualTo(301);
   }
 
+  /** The pause ends with the replay, a barrier or its timeout. */
+  @ParameterizedTest
+  @ValueSource(strings = {"attempt", "barrier", "timeout"})
+  void aBusyWorkerPausesItsOwnInput(String cause) {
+    Dataflow dataflow = survivors.getFirst().dataflow;
+    var _ = dataflow.sampleStatistics();
+    isSlow = true;
+    processEvents(20);
+    var _ = dataflow.sampleStatistics();
+    isSlow = false;
+    prepareAttempt();
+    cluster.source.appendRecord(0, new CountingJob.Event(TestCluster.KEYS.getFirst(), "", 0).toJson());
+    cluster.advanceMillis(40);
+    assertThat(cluster.sumCounts(0)).isEqualTo(320);
+
+    switch (cause) {
+      case "attempt" -> cluster.startAttempt(survivors);
+      case "barrier" -> cluster.triggerCheckpoint(cluster.workers);
+      default -> cluster.advanceMillis(110);
+    }
+    cluster.advanceMillis(80);
+
+    assertThat(cluster.sumCounts(0)).isEqualTo(321);
+  }
+
   private void defineJob(JobBuilder job) {
     CountingJob.countEvents(
-        "first",
-        CountingJob.readEvents(job).filter(_ -> ++decodedEventCount > 0),
-        CountingJob.Event::key);
+            "first",
+            CountingJob.readEvents(job).filter(_ -> ++decodedEventCount > 0),
+            CountingJob.Event::key)
+        .filter(this::spendTimeIfSlow)
+        .writeJson("output", CountingJob.Event.class, CountingJob.Event::key);
+  }
+
+  private boolean spendTimeIfSlow(CountingJob.Event event) {
+    if (isSlow) {
+      survivors.getFirst().environment.getClock().addTaskCost(Duration.ofMillis(5));
+    }
+    return false;
   }
 
   private void processEvents(int eventCount) {

@@ -347,6 +347,7 @@ final class KeyedEpoch<O> {
     if (progress.isReplayed() && !isInputReplayed) {
       isInputReplayed = true;
       replayTracker.recordMarker(clocks.getEventTimeMillis());
+      epoch.listener().onReplayMarker();
     }
   }
 

@@ -243,6 +243,10 @@ final class SourceEpoch<T> {
     if (output.isQuotaExhausted() && deferredSnapshot == null) {
       return Math.min(OutputQuota.RETRY_NANOS, refreshLag(reader));
     }
+    long pauseNanos = isReplayed ? task.getInputPauseNanos() : 0;
+    if (pauseNanos > 0) {
+      return pauseNanos;
+    }
     if (!definition.tables().areCurrent()) {
       return Math.min(ReferenceTables.RETRY_NANOS, refreshLag(reader));
     }

@@ -46,6 +46,9 @@ public final class SourceTask<T> extends MailboxTask implements HeldEventHandler
   private static final long RETRY_DELAY_NANOS = 200_000_000;
   private static final long MAINTENANCE_INTERVAL_NANOS = 200_000_000;
 
+  /** Covers the time from the preview of a machine's loss until the end of the replay. */
+  private static final long MAX_INPUT_PAUSE_NANOS = 350_000_000;
+
   /** A little more than the Kafka connector's request timeout. */
   private static final long MAX_CONNECTOR_CALL_NANOS = 6_000_000_000L;
 
@@ -96,6 +99,7 @@ public final class SourceTask<T> extends MailboxTask implements HeldEventHandler
   private @Nullable SplitPrefetch<T> prefetch;
   private boolean isWarmUpNeeded = true;
   private boolean isBacklogged;
+  private volatile long inputPauseEndNanos = Long.MIN_VALUE;
   private volatile @Nullable DecodeJob<T> oldestJob;
 
   public SourceTask(Definition<T> definition) {
@@ -156,6 +160,28 @@ public final class SourceTask<T> extends MailboxTask implements HeldEventHandler
         });
   }
 
+  /**
+   * Reads no input that a replay does not need, until {@link #resumeInput}, the next barrier or a
+   * short timeout. A rollback would undo such input, and a replay would have to share the cores with it.
+   */
+  public void pauseInput() {
+    inputPauseEndNanos = definition.clock().getElapsedNanos() + MAX_INPUT_PAUSE_NANOS;
+  }
+
+  /** Any thread may call this. */
+  public void resumeInput() {
+    if (inputPauseEndNanos != Long.MIN_VALUE) {
+      inputPauseEndNanos = Long.MIN_VALUE;
+      wakeUp();
+    }
+  }
+
+  /** Returns the rest of a {@link #pauseInput pause}, or 0. */
+  long getInputPauseNanos() {
+    long endNanos = inputPauseEndNanos;
+    return endNanos == Long.MIN_VALUE ? 0 : Math.max(0, endNanos - definition.clock().getElapsedNanos());
+  }
+
   /** Abandons the current attempt without starting another. */
   public void stopAttempt() {
     epochChangeCount++;
@@ -186,6 +212,7 @@ public final class SourceTask<T> extends MailboxTask implements HeldEventHandler
   }
 
   public void triggerCheckpoint(CheckpointId checkpointId, SavePlan savePlan) {
+    resumeInput();
     postCommand(
         () -> {
           discardPrefetch(); // The leader starts no barrier while it has suspects.
