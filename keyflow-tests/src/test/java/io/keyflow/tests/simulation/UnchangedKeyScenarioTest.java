@@ -33,6 +33,17 @@ class UnchangedKeyScenarioTest extends SimulationScenario {
     driver.verifyFinalState();
   }
 
+  /** A new confirmation of the watermark by a listing of the splits would take 200 ms. */
+  @Test
+  void firesTheTimersOfTheEarlierWatermarkRightAfterTheReplay() {
+    startCluster(6);
+    probeKeysContinually();
+    new FaultInjector(cluster).loseMachine(0, PERMANENT);
+    driver.waitUntil(() -> "the second attempt", () -> getAttempt() == 2);
+
+    assertThat(driver.waitUntilServing(2)).isLessThan(Duration.ofMillis(120));
+  }
+
   @ParameterizedTest
   @ValueSource(ints = {1, 30, 300})
   void keepsChangedKeysWaitingAcrossAFurtherAttempt(int delayMillis) {

@@ -99,7 +99,6 @@ final class KeyedEpoch<O> {
     timerGate = new TimerGate(definition.maxTimerDelay());
     clocks = new StageClocks(definition, operator, plan, timerGate);
     replayTracker = task.getReplayTracker();
-    replayTracker.startEpoch(clocks.getProcessingMillis());
     if (epoch.isRecovery()) {
       heldEvents.retryExceptions();
     }
@@ -342,6 +341,10 @@ final class KeyedEpoch<O> {
             .limitIdleAdvance(progress.eventTime().applyTimerLimit(), clock)
             .applyFirstJumps();
     clocks.advanceEventTime(watermarkGate.admitWatermark(inputWatermark, clock.getElapsedNanos()));
+    if (progress.isReplayed()) {
+      // An earlier attempt has admitted this watermark, and its input has been applied again.
+      clocks.advanceEventTime(Math.min(inputWatermark.millis(), replayTracker.getMaxWatermarkMillis()));
+    }
     statistics.setWatermarkMillis(clocks.getEventTimeMillis());
     timerGate.advanceInput(progress.dueMillis(), clocks.getProcessingMillis());
     if (progress.isReplayed() && !isInputReplayed) {

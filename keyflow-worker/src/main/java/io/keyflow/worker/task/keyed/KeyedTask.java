@@ -366,6 +366,7 @@ public final class KeyedTask<O> extends MailboxTask implements HeldEventHandler 
   }
 
   private void rollBack(KeyedTaskPlan newPlan) {
+    replayTracker.startReplay(definition.clock().getClusterMillis());
     AttemptId previousAttempt = plan == null ? AttemptId.NONE : plan.epoch().attempt();
     if (plan != null) {
       replayTracker.recordUndoneProgress(
@@ -412,6 +413,7 @@ public final class KeyedTask<O> extends MailboxTask implements HeldEventHandler 
   private void continueIfHandedOver() {
     if (handoff != null && handoff.isReady()) {
       BitSet previousKeyGroups = plan == null ? new BitSet() : plan.keyGroups();
+      replayTracker.startReplay(definition.clock().getClusterMillis());
       plan = handoff.adoptKeyGroups();
       backupCapture.recordHandoff(previousKeyGroups, plan.keyGroups());
       handoff = null;

@@ -56,7 +56,6 @@ public final class ReplayTracker {
 
   /** Records how far the task has got in the attempt that it is about to roll back. */
   void recordUndoneProgress(long readUpToNanos, long watermarkMillis) {
-    isFinished = false;
     unchangedReadUpToNanos = Math.max(unchangedReadUpToNanos, readUpToNanos);
     includeWatermark(watermarkMillis);
   }
@@ -74,7 +73,11 @@ public final class ReplayTracker {
     rolledBackAttempt = attempt.value();
   }
 
-  void startEpoch(long processingMillis) {
+  /**
+   * Begins an epoch, at its rollback or its handoff's adoption. A later {@code processingMillis} than the sources' first
+   * confirmations would make the replay wait for their next, paced progress.
+   */
+  void startReplay(long processingMillis) {
     isFinished = false;
     hasMarker = false;
     maxProcessingMillis = processingMillis;
@@ -99,6 +102,11 @@ public final class ReplayTracker {
     clear();
     isFinished = true;
     return true;
+  }
+
+  /** Returns the watermark that the replay must reach, or {@code Long.MIN_VALUE} after its end. */
+  long getMaxWatermarkMillis() {
+    return maxWatermarkMillis;
   }
 
   /** Forgets the rollbacks so far. */
