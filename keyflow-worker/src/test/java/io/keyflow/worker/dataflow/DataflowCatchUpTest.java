@@ -16,7 +16,6 @@ import org.junit.jupiter.params.provider.ValueSource;
 class DataflowCatchUpTest {
   private static final int CATCH_UP_OFFSET = 100;
   private static final int SPLIT_EVENT_COUNT = 1000;
-  private static final String SERVE_WHILE_BEHIND = "source.serve-while-behind";
 
   /** With 12 splits, the unreadable one shares its task with two others. */
   @ParameterizedTest
@@ -86,7 +85,7 @@ class DataflowCatchUpTest {
   /** R4. */
   @Test
   void finishesTheReplayOfItsOwnSplitsWithoutTheSource() {
-    try (var cluster = createClusterWithUnreachableSource(Map.of(SERVE_WHILE_BEHIND, "true"))) {
+    try (var cluster = createClusterWithUnreachableSource(Map.of())) {
       for (int count = 0; count < 2; count++) {
         cluster.startAttempt(cluster.workers);
 
@@ -108,19 +107,39 @@ class DataflowCatchUpTest {
         createClusterWithUnreachableSource(
             switch (cause) {
               case "no replay buffer" ->
-                  Map.of(SERVE_WHILE_BEHIND, "true", "source.replay-buffer-size", "0B");
-              case "no serving while behind" -> Map.of(SERVE_WHILE_BEHIND, "false");
-              default -> Map.of(SERVE_WHILE_BEHIND, "true");
+                  Map.of("source.replay-buffer-size", "0B");
+              case "no serving while behind" -> Map.of("source.serve-while-behind", "false");
+              default -> Map.of();
             })) {
       cluster.attempt += cause.equals("missed attempt") ? 1 : 0;
-      cluster.startAttempt(cluster.workers.subList(0, cause.equals("moved split") ? 1 : 2));
+      for (int count = 0; count < 2; count++) {
+        cluster.startAttempt(cluster.workers.subList(0, cause.equals("moved split") ? 1 : 2));
 
-      cluster.advanceMillis(500);
+        cluster.advanceMillis(500);
 
-      assertThat(cluster.members).noneMatch(worker -> worker.dataflow.sampleCatchUp().isReplayed());
+        assertThat(cluster.members).noneMatch(worker -> worker.dataflow.sampleCatchUp().isReplayed());
+      }
       cluster.source.setFailure(null);
       cluster.waitUntil(() -> isReplayed(cluster));
       assertThat(cluster.sumCounts(0)).isEqualTo(SPLIT_EVENT_COUNT);
+    }
+  }
+
+  /** R4. Another worker may have answered for the key in an attempt that this one has missed. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void trustsAnUnchangedKeyOnlyInTheNextAttempt(boolean missesAttempt) {
+    try (var cluster = new TestCluster(1, 1).startJob(new CountingJob(), 1, Map.of())) {
+      cluster.waitUntil(() -> isReplayed(cluster));
+      cluster.takeCheckpoint();
+      TestWorker worker = cluster.workers.getFirst();
+      worker.setSourceTasksPaused(true);
+      cluster.attempt += missesAttempt ? 1 : 0;
+
+      cluster.startAttempt(cluster.workers);
+      cluster.advanceMillis(100);
+
+      assertThat(worker.isRolledBack(TestCluster.KEYS.getFirst())).isEqualTo(missesAttempt);
     }
   }
 

@@ -25,6 +25,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 @ParameterizedClass
 @ValueSource(strings = {"mesh", "two-hop", "gateway"})
 record DataflowCheckpointTest(String exchange) {
+  private static final String SERVE_WHILE_BEHIND = "source.serve-while-behind";
   private static final int EVENT_COUNT = 6000;
 
   @ParameterizedTest
@@ -74,7 +75,7 @@ record DataflowCheckpointTest(String exchange) {
   void keepsOrderAndOffsetsWhileDecodingOnePartitionInParallel() {
     try (var cluster =
         new TestCluster(1, 1)
-            .startJob(new CountingJob(), 3, Map.of("shuffle.exchange", exchange))) {
+            .startJob(new CountingJob(), 3, Map.of("shuffle.exchange", exchange, SERVE_WHILE_BEHIND, "false"))) {
       String key = TestCluster.KEYS.getFirst();
       List<String> events =
           IntStream.range(0, 30_000)
@@ -161,7 +162,7 @@ record DataflowCheckpointTest(String exchange) {
 
   @Test
   void keepsThreadsConnectionsReadersAndStateAcrossAttempts() {
-    try (TestCluster cluster = startCluster(1)) {
+    try (TestCluster cluster = startCluster(1, /* servesWhileBehind= */ false)) {
       appendEvents(cluster, EVENT_COUNT);
       cluster.takeCheckpoint();
       long connectionCount = cluster.network.getOpenedConnectionCount();
@@ -231,11 +232,16 @@ record DataflowCheckpointTest(String exchange) {
   }
 
   private TestCluster startCluster(long seed) {
+    return startCluster(seed, /* servesWhileBehind= */ true);
+  }
+
+  /** Without {@code servesWhileBehind}, a replay includes all input from before its attempt. */
+  private TestCluster startCluster(long seed, boolean servesWhileBehind) {
     return new TestCluster(9, seed)
         .startJob(
             new CountingJob(),
             7,
-            Map.of("shuffle.exchange", exchange, "shuffle.buffer-size", "4KiB"));
+            Map.of("shuffle.exchange", exchange, "shuffle.buffer-size", "4KiB", SERVE_WHILE_BEHIND, Boolean.toString(servesWhileBehind)));
   }
 
   private static void applyRandomAction(TestCluster cluster) {

@@ -80,6 +80,35 @@ class DataflowExpiryTest {
     assertThat(cluster.readCount(0, OTHER_KEY)).isEqualTo(2);
   }
 
+  /** R4. A second attempt starts before the first has replayed anything. */
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void neverAnswersWithAKeyThatARolledBackBarrierHadExpired(int attemptCount) {
+    appendRecord(0, KEY, -1);
+    runForSeconds(TTL_SECONDS - 1);
+    while (true) {
+      cluster.advanceMillis(200);
+      long checkpointId = cluster.triggerCheckpoint(cluster.members);
+      cluster.waitForSnapshots(checkpointId);
+      if (cluster.readCount(0, KEY) == 0) {
+        break;
+      }
+      cluster.members.forEach(worker -> cluster.saved.addSnapshot(worker.snapshots.get(checkpointId)));
+    }
+
+    cluster.workers.forEach(worker -> worker.setSourceTasksPaused(true));
+    for (int count = 0; count < attemptCount; count++) {
+      cluster.startAttempt(cluster.workers);
+      cluster.advanceMillis(50);
+    }
+    assertThat(cluster.readCount(0, KEY)).as("the restored state").isOne();
+    assertThat(cluster.workers).allMatch(worker -> worker.isRolledBack(KEY));
+    cluster.workers.forEach(worker -> worker.setSourceTasksPaused(false));
+
+    cluster.waitUntil(() -> cluster.workers.stream().anyMatch(worker -> !worker.isRolledBack(KEY)));
+    assertThat(cluster.readCount(0, KEY)).isZero();
+  }
+
   /** The timestamps are missing, far behind, in seconds, and far ahead. */
   @ParameterizedTest
   @ValueSource(longs = {-1, 0, 3600, Long.MAX_VALUE / 2})

@@ -29,10 +29,11 @@ class DataflowReplayTest {
     assertThat(countEventsDecodedInTwoRollbacks("1MiB")).isZero();
   }
 
+  /** With {@code source.serve-while-behind}, the replay needs only the input that was applied. */
   @ParameterizedTest
-  @ValueSource(strings = {"mesh", "two-hop", "gateway"})
-  void endsARecoveryWithoutWaitingForTheMessageBudget(String exchange) {
-    var settings = Map.of("shuffle.exchange", exchange, "shuffle.message-budget", "1");
+  @CsvSource({"mesh, false, 4000", "two-hop, false, 4000", "gateway, false, 4000", "mesh, true, 2000", "two-hop, true, 2000", "gateway, true, 2000"})
+  void endsARecoveryWithoutWaitingForTheMessageBudget(String exchange, String servesWhileBehind, long minCount) {
+    var settings = Map.of("shuffle.exchange", exchange, "shuffle.message-budget", "1", "source.serve-while-behind", servesWhileBehind);
     try (var cluster = new TestCluster(9, 1).startJob(new CountingJob(), 9, settings)) {
       cluster.waitUntilCaughtUp();
       cluster.takeCheckpoint();
@@ -46,7 +47,7 @@ class DataflowReplayTest {
 
       // Simulated time. One paced flush would take at least 1 s.
       assertThat(cluster.events.getNowNanos() - startNanos).isLessThan(400_000_000L);
-      assertThat(cluster.sumCounts(1)).isEqualTo(4000);
+      assertThat(cluster.sumCounts(1)).isBetween(minCount, 4000L);
     }
   }
 

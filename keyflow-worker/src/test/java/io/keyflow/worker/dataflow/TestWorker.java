@@ -64,9 +64,6 @@ final class TestWorker implements DataflowListener {
             .setKeyedTaskCount(TASK_COUNT)
             .build();
     var worker = Settings.bind(WorkerConfig.class, Settings.selectSection(settings, "worker"));
-    // Unless a test says otherwise, a replay includes all input from before its attempt.
-    Map<String, String> sourceSettings = new HashMap<>(Settings.selectSection(settings, "source"));
-    sourceSettings.putIfAbsent("serve-while-behind", "false");
     var dataflowSettings =
         new DataflowSettings(
             descriptor.getIncarnation(),
@@ -75,7 +72,7 @@ final class TestWorker implements DataflowListener {
             TASK_COUNT,
             TASK_COUNT,
             Settings.bind(ShuffleConfig.class, Settings.selectSection(settings, "shuffle")),
-            Settings.bind(SourceConfig.class, sourceSettings),
+            Settings.bind(SourceConfig.class, Settings.selectSection(settings, "source")),
             new FailureSettings(worker.functionTimeout(), worker.heldEventsSize().bytes(), "test"));
     dataflow =
         new TaskGraph(
@@ -109,6 +106,13 @@ final class TestWorker implements DataflowListener {
 
   long getStepCount() {
     return environment.getTasklets().stream().mapToLong(SimulatedTasklet::getStepCount).sum();
+  }
+
+  /** Returns whether a query for the first stage's key would wait for the replay (R4). */
+  boolean isRolledBack(String key) {
+    int keyGroup = KeyGroups.getKeyGroup(key);
+    byte[] keyBytes = key.getBytes(UTF_8);
+    return dataflow.getJob().createViewReader(0, TaskPartitioner.getTaskIndex(keyGroup, TASK_COUNT)).isRolledBack(keyGroup, keyBytes, keyBytes.length);
   }
 
   /** Returns the number in a stage's first view, or 0 if this worker has none for the key. */

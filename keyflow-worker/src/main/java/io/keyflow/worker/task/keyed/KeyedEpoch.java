@@ -314,6 +314,7 @@ final class KeyedEpoch<O> {
                       durationNanos));
         });
     clocks.applySourceTime();
+    replayTracker.recordSourceTime(barrierClocks.getSourceTimeMillis());
     task.afterSnapshot(barrier.checkpointId(), barrierClocks);
   }
 
@@ -356,7 +357,7 @@ final class KeyedEpoch<O> {
 
   private void forwardProgress(boolean areTimersPaused) {
     boolean hasCaughtUp = isInputCaughtUp && !heldEvents.hasDeferredKeys();
-    if (hasCaughtUp && replayTracker.tryFinishReplay()) {
+    if (hasCaughtUp && replayTracker.tryFinishReplay(clocks)) {
       isProgressPending = true;
       epoch.listener().onLagDropped();
     }

@@ -18,6 +18,7 @@ public final class ReplayTracker {
   private volatile boolean isFinished;
 
   private boolean hasMarker;
+  private long maxSourceTimeMillis = Long.MIN_VALUE;
 
   // Timers up to these times may have fired in an earlier epoch.
   private long maxProcessingMillis;
@@ -91,14 +92,20 @@ public final class ReplayTracker {
     includeWatermark(watermarkMillis);
   }
 
+  /** Records the source time of a barrier, which a rollback may undo. */
+  void recordSourceTime(long sourceTimeMillis) {
+    maxSourceTimeMillis = Math.max(maxSourceTimeMillis, sourceTimeMillis);
+  }
+
   /** Ends the replay if it has its marker and no due timer remains. Returns true only that once. */
-  boolean tryFinishReplay() {
+  boolean tryFinishReplay(StageClocks clocks) {
     if (isFinished
         || !hasMarker
         || operator.getNextProcessingTimerMillis() <= maxProcessingMillis
         || operator.getNextEventTimerMillis() <= maxWatermarkMillis) {
       return false;
     }
+    clocks.regainSourceTime(maxSourceTimeMillis);
     clear();
     isFinished = true;
     return true;
@@ -113,6 +120,7 @@ public final class ReplayTracker {
   void clear() {
     unchangedReadUpToNanos = Progress.UNKNOWN_TIME; // First: it does not hold for the other keys.
     maxWatermarkMillis = Long.MIN_VALUE;
+    maxSourceTimeMillis = Long.MIN_VALUE;
     operator.finishReplay();
   }
 

@@ -51,6 +51,7 @@ final class StageClocks {
   private final @Nullable Duration timeToLive;
   private final StageWatermark.Builder saved;
   private final BitSet keyGroups;
+  private final long restoredJobMillis;
 
   /** The restored limits of this task's key groups, until it has fired their overdue timers. */
   private final List<ExpiryLimit> expiryLimits = new ArrayList<>();
@@ -75,6 +76,7 @@ final class StageClocks {
     timeToLive = definition.stage().timeToLive();
     // Merging the tasks' clocks would multiply the fields of earlier releases.
     saved = plan.clocks().toBuilder().setUnknownFields(UnknownFieldSet.getDefaultInstance());
+    restoredJobMillis = saved.hasJobTimeMillis() ? saved.getJobTimeMillis() : Long.MIN_VALUE;
     if (saved.hasJobTimeMillis()) {
       jobClock.startOnce(saved.getJobTimeMillis(), clock.getElapsedNanos());
     }
@@ -174,6 +176,15 @@ final class StageClocks {
   /** Directly follows the start of the snapshot. */
   void applySourceTime() {
     operator.advanceSourceTime(saved.getSourceTimeMillis());
+  }
+
+  /**
+   * Expires again what a barrier of an earlier attempt had expired, after the replay of that attempt's input and timers (R4).
+   * Its job time beyond the restored one was rolled back, so the writes of the replay may precede that.
+   */
+  void regainSourceTime(long earlierMillis) {
+    saved.setSourceTimeMillis(Math.max(saved.getSourceTimeMillis(), Math.min(earlierMillis, restoredJobMillis)));
+    applySourceTime();
   }
 
   /**
