@@ -5,6 +5,7 @@ import io.keyflow.routing.Endpoint;
 import io.keyflow.routing.KeyGroups;
 import io.keyflow.routing.LocationTable;
 import io.keyflow.routing.NodeStatus;
+import io.keyflow.routing.WorkerLocation;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -170,9 +171,21 @@ public final class QueryRouter {
   }
 
   private void routeRead(KeyRead read) {
-    queues
-        .computeIfAbsent(findOwner(read), address -> new WorkerQueue(address, this, environment))
-        .addRead(read);
+    getQueue(findOwner(read)).addRead(read);
+  }
+
+  /** A key that has a new owner waits for the end of that worker's recovery (R4). */
+  private void routeMovedRead(KeyRead read) {
+    WorkerLocation owner = getTable().getOwner(KeyGroups.getKeyGroup(read.getKey()));
+    if (owner.registered()) {
+      routeRead(read);
+    } else {
+      getQueue(owner.respAddress()).addSuspendedRead(read);
+    }
+  }
+
+  private WorkerQueue getQueue(Endpoint worker) {
+    return queues.computeIfAbsent(worker, address -> new WorkerQueue(address, this, environment));
   }
 
   private Endpoint findOwner(KeyRead read) {
@@ -190,7 +203,7 @@ public final class QueryRouter {
     queues.forEach(
         (address, queue) ->
             movedReads.addAll(queue.removeReads(read -> !findOwner(read).equals(address))));
-    movedReads.forEach(this::routeRead);
+    movedReads.forEach(this::routeMovedRead);
     removeIdleQueues();
     queues.values().forEach(WorkerQueue::onTableChanged);
     epochWatches.onTableChanged(table);

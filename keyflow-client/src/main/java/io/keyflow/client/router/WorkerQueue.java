@@ -77,6 +77,15 @@ final class WorkerQueue {
     sendWaitingReads();
   }
 
+  /** Adds a read that the worker would refuse until it is ready. */
+  void addSuspendedRead(KeyRead read) {
+    progressedSinceCheck |= isEmpty();
+    suspended.add(read);
+    if (watch == null) {
+      startWatch();
+    }
+  }
+
   boolean isEmpty() {
     return waiting.isEmpty() && suspended.isEmpty() && inFlight.isEmpty();
   }

@@ -197,6 +197,21 @@ class QueryRouterTest {
   }
 
   @Test
+  void sendsMovedReadsOnlyOnceTheirNewOwnerIsReady() {
+    third.silent = true;
+    Result result = submitQuery(router, 60_000, THIRD_KEY, THIRD_KEY);
+    second.readCount = 0;
+    cluster.startAttempt("cluster", 6, false, first, second);
+    cluster.advanceMillis(50);
+    assertThat(second.readCount).isZero();
+
+    second.setStatus(second.table, true);
+    cluster.advanceMillis(2);
+
+    assertThat(result.attempts).containsExactly(6L, 6L);
+  }
+
+  @Test
   void neverReturnsLowerAttemptEvenWithoutNewTable() {
     cluster.startAttempt("cluster", 6, true, first, second);
     Result newer = submitQuery(router, 50, FIRST_KEY);

@@ -76,7 +76,9 @@ final class DataflowMonitor {
     return Progress.computeLagMillis(readUpToNanos, clock.getElapsedNanos());
   }
 
-  /** Returns whether a recovery gains more from a pause of the input than a wrong suspicion loses. */
+  /**
+   * Returns whether a recovery gains more from a pause of the input than a wrong suspicion loses.
+   */
   boolean isReplayCostly() {
     return statistics.getProcessingCoreCount() >= MIN_COSTLY_REPLAY_CORE_COUNT;
   }

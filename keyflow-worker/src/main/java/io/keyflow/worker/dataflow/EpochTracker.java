@@ -1,10 +1,10 @@
 package io.keyflow.worker.dataflow;
 
-import io.keyflow.worker.task.source.SourceTask;
 import io.keyflow.protocol.control.AttemptFailure;
 import io.keyflow.protocol.id.AttemptId;
 import io.keyflow.worker.task.TaskListener;
 import io.keyflow.worker.task.TaskSnapshot;
+import io.keyflow.worker.task.source.SourceTask;
 import java.util.BitSet;
 import java.util.List;
 import java.util.concurrent.Executor;

@@ -69,7 +69,9 @@ final class StatisticsSampler {
             .max()
             .orElse(0);
     long processingNanos = sumProcessingNanos();
-    processingCoreCount = (double) (processingNanos - previousProcessingNanos) / Math.max(1, nowNanos - previousSampleNanos);
+    processingCoreCount =
+        (double) (processingNanos - previousProcessingNanos)
+            / Math.max(1, nowNanos - previousSampleNanos);
     previousProcessingNanos = processingNanos;
     WorkerStatistics.Builder sample = WorkerStatistics.newBuilder();
     if (sourceTasks.stream().allMatch(SourceTask::isLagCurrent)) {

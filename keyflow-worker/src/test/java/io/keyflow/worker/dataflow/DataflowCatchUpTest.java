@@ -106,8 +106,7 @@ class DataflowCatchUpTest {
     try (var cluster =
         createClusterWithUnreachableSource(
             switch (cause) {
-              case "no replay buffer" ->
-                  Map.of("source.replay-buffer-size", "0B");
+              case "no replay buffer" -> Map.of("source.replay-buffer-size", "0B");
               case "no serving while behind" -> Map.of("source.serve-while-behind", "false");
               default -> Map.of();
             })) {
@@ -117,7 +116,8 @@ class DataflowCatchUpTest {
 
         cluster.advanceMillis(500);
 
-        assertThat(cluster.members).noneMatch(worker -> worker.dataflow.sampleCatchUp().isReplayed());
+        assertThat(cluster.members)
+            .noneMatch(worker -> worker.dataflow.sampleCatchUp().isReplayed());
       }
       cluster.source.setFailure(null);
       cluster.waitUntil(() -> isReplayed(cluster));

@@ -75,7 +75,10 @@ record DataflowCheckpointTest(String exchange) {
   void keepsOrderAndOffsetsWhileDecodingOnePartitionInParallel() {
     try (var cluster =
         new TestCluster(1, 1)
-            .startJob(new CountingJob(), 3, Map.of("shuffle.exchange", exchange, SERVE_WHILE_BEHIND, "false"))) {
+            .startJob(
+                new CountingJob(),
+                3,
+                Map.of("shuffle.exchange", exchange, SERVE_WHILE_BEHIND, "false"))) {
       String key = TestCluster.KEYS.getFirst();
       List<String> events =
           IntStream.range(0, 30_000)
@@ -241,7 +244,13 @@ record DataflowCheckpointTest(String exchange) {
         .startJob(
             new CountingJob(),
             7,
-            Map.of("shuffle.exchange", exchange, "shuffle.buffer-size", "4KiB", SERVE_WHILE_BEHIND, Boolean.toString(servesWhileBehind)));
+            Map.of(
+                "shuffle.exchange",
+                exchange,
+                "shuffle.buffer-size",
+                "4KiB",
+                SERVE_WHILE_BEHIND,
+                Boolean.toString(servesWhileBehind)));
   }
 
   private static void applyRandomAction(TestCluster cluster) {

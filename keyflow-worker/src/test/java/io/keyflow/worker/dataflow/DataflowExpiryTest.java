@@ -93,7 +93,8 @@ class DataflowExpiryTest {
       if (cluster.readCount(0, KEY) == 0) {
         break;
       }
-      cluster.members.forEach(worker -> cluster.saved.addSnapshot(worker.snapshots.get(checkpointId)));
+      cluster.members.forEach(
+          worker -> cluster.saved.addSnapshot(worker.snapshots.get(checkpointId)));
     }
 
     cluster.workers.forEach(worker -> worker.setSourceTasksPaused(true));

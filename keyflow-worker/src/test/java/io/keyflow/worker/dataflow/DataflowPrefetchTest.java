@@ -1,12 +1,12 @@
 package io.keyflow.worker.dataflow;
 
-import java.time.Duration;
 import static io.keyflow.worker.dataflow.CountingJob.appendEvents;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.keyflow.api.JobBuilder;
 import io.keyflow.protocol.control.Assignment;
 import io.keyflow.testsupport.connector.SimulatedSource;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.AfterEach;
@@ -108,7 +108,8 @@ class DataflowPrefetchTest {
     var _ = dataflow.sampleStatistics();
     isSlow = false;
     prepareAttempt();
-    cluster.source.appendRecord(0, new CountingJob.Event(TestCluster.KEYS.getFirst(), "", 0).toJson());
+    cluster.source.appendRecord(
+        0, new CountingJob.Event(TestCluster.KEYS.getFirst(), "", 0).toJson());
     cluster.advanceMillis(40);
     assertThat(cluster.sumCounts(0)).isEqualTo(320);
 

@@ -31,9 +31,24 @@ class DataflowReplayTest {
 
   /** With {@code source.serve-while-behind}, the replay needs only the input that was applied. */
   @ParameterizedTest
-  @CsvSource({"mesh, false, 4000", "two-hop, false, 4000", "gateway, false, 4000", "mesh, true, 2000", "two-hop, true, 2000", "gateway, true, 2000"})
-  void endsARecoveryWithoutWaitingForTheMessageBudget(String exchange, String servesWhileBehind, long minCount) {
-    var settings = Map.of("shuffle.exchange", exchange, "shuffle.message-budget", "1", "source.serve-while-behind", servesWhileBehind);
+  @CsvSource({
+    "mesh, false, 4000",
+    "two-hop, false, 4000",
+    "gateway, false, 4000",
+    "mesh, true, 2000",
+    "two-hop, true, 2000",
+    "gateway, true, 2000"
+  })
+  void endsARecoveryWithoutWaitingForTheMessageBudget(
+      String exchange, String servesWhileBehind, long minCount) {
+    var settings =
+        Map.of(
+            "shuffle.exchange",
+            exchange,
+            "shuffle.message-budget",
+            "1",
+            "source.serve-while-behind",
+            servesWhileBehind);
     try (var cluster = new TestCluster(9, 1).startJob(new CountingJob(), 9, settings)) {
       cluster.waitUntilCaughtUp();
       cluster.takeCheckpoint();

@@ -112,7 +112,10 @@ final class TestWorker implements DataflowListener {
   boolean isRolledBack(String key) {
     int keyGroup = KeyGroups.getKeyGroup(key);
     byte[] keyBytes = key.getBytes(UTF_8);
-    return dataflow.getJob().createViewReader(0, TaskPartitioner.getTaskIndex(keyGroup, TASK_COUNT)).isRolledBack(keyGroup, keyBytes, keyBytes.length);
+    return dataflow
+        .getJob()
+        .createViewReader(0, TaskPartitioner.getTaskIndex(keyGroup, TASK_COUNT))
+        .isRolledBack(keyGroup, keyBytes, keyBytes.length);
   }
 
   /** Returns the number in a stage's first view, or 0 if this worker has none for the key. */

@@ -344,7 +344,8 @@ final class KeyedEpoch<O> {
     clocks.advanceEventTime(watermarkGate.admitWatermark(inputWatermark, clock.getElapsedNanos()));
     if (progress.isReplayed()) {
       // An earlier attempt has admitted this watermark, and its input has been applied again.
-      clocks.advanceEventTime(Math.min(inputWatermark.millis(), replayTracker.getMaxWatermarkMillis()));
+      clocks.advanceEventTime(
+          Math.min(inputWatermark.millis(), replayTracker.getMaxWatermarkMillis()));
     }
     statistics.setWatermarkMillis(clocks.getEventTimeMillis());
     timerGate.advanceInput(progress.dueMillis(), clocks.getProcessingMillis());

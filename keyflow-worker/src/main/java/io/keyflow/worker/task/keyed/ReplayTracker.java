@@ -75,8 +75,9 @@ public final class ReplayTracker {
   }
 
   /**
-   * Begins an epoch, at its rollback or its handoff's adoption. A later {@code processingMillis} than the sources' first
-   * confirmations would make the replay wait for their next, paced progress.
+   * Begins an epoch, at its rollback or its handoff's adoption. A later {@code processingMillis}
+   * than the sources' first confirmations would make the replay wait for their next, paced
+   * progress.
    */
   void startReplay(long processingMillis) {
     isFinished = false;

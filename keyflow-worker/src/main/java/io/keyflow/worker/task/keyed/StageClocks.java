@@ -179,11 +179,13 @@ final class StageClocks {
   }
 
   /**
-   * Expires again what a barrier of an earlier attempt had expired, after the replay of that attempt's input and timers (R4).
-   * Its job time beyond the restored one was rolled back, so the writes of the replay may precede that.
+   * Expires again what a barrier of an earlier attempt had expired, after the replay of that
+   * attempt's input and timers (R4). Its job time beyond the restored one was rolled back, so the
+   * writes of the replay may precede that.
    */
   void regainSourceTime(long earlierMillis) {
-    saved.setSourceTimeMillis(Math.max(saved.getSourceTimeMillis(), Math.min(earlierMillis, restoredJobMillis)));
+    saved.setSourceTimeMillis(
+        Math.max(saved.getSourceTimeMillis(), Math.min(earlierMillis, restoredJobMillis)));
     applySourceTime();
   }
 

@@ -162,7 +162,8 @@ public final class SourceTask<T> extends MailboxTask implements HeldEventHandler
 
   /**
    * Reads no input that a replay does not need, until {@link #resumeInput}, the next barrier or a
-   * short timeout. A rollback would undo such input, and a replay would have to share the cores with it.
+   * short timeout. A rollback would undo such input, and a replay would have to share the cores
+   * with it.
    */
   public void pauseInput() {
     inputPauseEndNanos = definition.clock().getElapsedNanos() + MAX_INPUT_PAUSE_NANOS;
@@ -179,7 +180,9 @@ public final class SourceTask<T> extends MailboxTask implements HeldEventHandler
   /** Returns the rest of a {@link #pauseInput pause}, or 0. */
   long getInputPauseNanos() {
     long endNanos = inputPauseEndNanos;
-    return endNanos == Long.MIN_VALUE ? 0 : Math.max(0, endNanos - definition.clock().getElapsedNanos());
+    return endNanos == Long.MIN_VALUE
+        ? 0
+        : Math.max(0, endNanos - definition.clock().getElapsedNanos());
   }
 
   /** Abandons the current attempt without starting another. */
