@@ -70,8 +70,9 @@ Each bug of 0.2.0 has a file of its own, which the table omits: `bug-NNN-*.md` b
 | | [heartbeat-datagrams](heartbeat-datagrams.md) | Heartbeats that no other work or lost packet delays |
 | | [partial-connectivity](partial-connectivity.md) | Nodes that reach less than their peers, and nodes that change their address |
 | | [backups](backups.md) | Copies in other workers' memory, seeds and the adoption of output |
+| | [eviction-table](eviction-table.md) | One table for evictions, timeouts per machine, and heartbeats at 1,000 workers |
 | | [stragglers](stragglers.md) | Telling a slow worker from a saturated one |
-| | [degraded-machines](degraded-machines.md) | Draining a machine that is short of CPU time |
+| | [degraded-machines](degraded-machines.md) | Draining a machine that is short of CPU time, and keeping it out |
 | | [quorum-leases](quorum-leases.md) | Leases without the leader, their model and their mutations |
 | | [lease-membership](lease-membership.md) | Leases and discovery while the coordinators change, and the models of that |
 | | [lease-witness](lease-witness.md) | Leases when a virtual machine's clock stops, and the cost of a witness |

@@ -62,3 +62,30 @@ One run each, on a shared, overloaded machine, in network namespaces. The benchm
 | A cut between two gateways' machines of 4 workers | Input resumed after 7 s, with one rollback. c92d8e4 needed 56 s and 8 rollbacks with 8 workers each |
 
 The first version drained nobody in fleet runs with 56 and 200 workers, which included cold starts, preloads, joins and machine losses.
+
+## Keeping them out
+
+On an unselected fleet, every slowest worker of a recovery was on a machine that had been drained and admitted again, in a cluster that was 85% idle. A fifth of the machines could not be drained at all, because the limit was a tenth.
+
+| Question | Options | Chosen |
+|---|---|---|
+| When a machine returns | After a doubling quarantine, as before; never; after a healthy period while idle; after one under load | Under load. An idle virtual machine gets its few cycles promptly, so idleness proves nothing |
+| Which load | The standby's warm-up; a spin loop | The loop, with a member's mean CPU time. The warm-up reads Kafka and runs at full speed, so several workers of a healthy machine could fail it |
+| How many are drained | A tenth; by capacity | Up to a minority, while the rest use 70% of memory and CPU time. One returns at 85%, so the two rules do not alternate |
+| Who remembers a drain | The log; the leader; the machine's workers | The workers report it. That needs no new format, and an evicted leader's successor keeps the machine out |
+| The gateway role | A topology that avoids the machine | Not built. A gateway forwards only its own machine's traffic, so without splits it carries no other key's records. In the two-hop exchange, a degraded worker relays until its drain |
+
+Three rules would have defeated it:
+
+- The rule for symptoms that follow the data. A drained machine's key groups also go to the other noisy machines, which then seemed to have inherited its fault and waited 60 s. A fault that began before the removal is no longer inherited.
+- The allowance for warm-up. A machine without splits uses more CPU time per record, which looked like compilation. Once degraded, a machine has no such allowance.
+- "Most machines are late, so none is." A machine with ten times the median delay now counts.
+
+Moving splits with the ordinary planner would have given the machine further key groups in their place, so that move has its own plan.
+
+`keyflow bench --profile smoke --workers 20 --workers-per-machine 2 --scan-rate 20000 --query-rate 10000 --noise --fault lose-machine`, three runs each on 32 cores, without ahead-of-time caches:
+
+| Version | Good queries without a fault | Recovery time |
+|---|---|---|
+| Before | Not recorded | None within 70 s |
+| With these rules, and the earlier detector | 98.8, 99.88 and 99.17% | 0.56, 0.56 and 0.46 s |

@@ -63,6 +63,8 @@ public final class HealthMonitor implements LeaderComponent {
   private final LeaseLossDetector leaseLoss;
   private final CheckpointController checkpoints;
   private final EvictionTable table;
+  private final Duration hangTimeout;
+  private final Duration writeTimeout;
   private Optional<WorkerFault> storeFault = Optional.empty();
   private long nextStragglerCheckNanos;
   private Optional<WorkerFault> slownessFault = Optional.empty();
@@ -86,6 +88,8 @@ public final class HealthMonitor implements LeaderComponent {
     this.leaseLoss = new LeaseLossDetector(context, membership, followerViews);
     this.checkpoints = checkpoints;
     this.table = new EvictionTable(config);
+    this.hangTimeout = table.getFaultTimeout(Kind.HUNG, false, false);
+    this.writeTimeout = table.getFaultTimeout(Kind.BLOCKED_IN_WRITE, false, false);
   }
 
   /** Returns the fault of the members that the next assignment should exclude. */
@@ -316,7 +320,7 @@ public final class HealthMonitor implements LeaderComponent {
 
   /** A task's stall includes the time for which its whole process was paused. */
   private boolean hasStalled(WorkerSession member, Kind kind) {
-    Duration timeout = table.getFaultTimeout(kind, false, false);
+    Duration timeout = kind == Kind.HUNG ? hangTimeout : writeTimeout;
     long stallMillis =
         kind == Kind.HUNG
             ? member.getStatistics().getTaskStallMillis()

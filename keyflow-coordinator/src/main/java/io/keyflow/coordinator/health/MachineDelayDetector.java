@@ -37,6 +37,9 @@ final class MachineDelayDetector {
   /** A machine is late only if its delay is this multiple of the other machines' median. */
   private static final double MIN_DELAY_RATIO = 1.5;
 
+  /** Replaces that if most machines exceed a limit. */
+  private static final double MIN_DELAY_RATIO_AMONG_LATE = 10;
+
   /** Workers with a greater multiple of the median CPU time per record are still compiling. */
   private static final double MAX_WARM_CPU_COST = 2;
 
@@ -172,9 +175,8 @@ final class MachineDelayDetector {
   }
 
   private double computeSeverity(Delay delay) {
-    return medianSeverity >= 1
-        ? 0
-        : delay.getSeverity() / Math.max(1, MIN_DELAY_RATIO * medianSeverity);
+    double ratio = medianSeverity >= 1 ? MIN_DELAY_RATIO_AMONG_LATE : MIN_DELAY_RATIO;
+    return delay.getSeverity() / Math.max(1, ratio * medianSeverity);
   }
 
   private static Delay measureDelay(

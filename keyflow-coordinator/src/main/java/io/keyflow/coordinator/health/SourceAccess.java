@@ -62,6 +62,9 @@ public final class SourceAccess implements LeaderComponent {
 
   private long nextRequestNanos;
 
+  /** An epoch whose splits need no move while all workers may read. */
+  private long balancedEpoch = -1;
+
   public SourceAccess(LeaderContext context, Membership membership) {
     this.context = context;
     this.membership = membership;
@@ -98,6 +101,11 @@ public final class SourceAccess implements LeaderComponent {
   /** Returns why splits should move among the members, if they should. */
   public List<String> describeMoves() {
     List<String> reasons = new ArrayList<>();
+    if (exclusions.isEmpty()
+        && !membership.hasDegradedMachines()
+        && balancedEpoch == context.getEpoch().value()) {
+      return reasons;
+    }
     for (String source : context.getMetadata().getJob().getSourcesList()) {
       Set<Reader> degraded = listDegradedReaders(source);
       // Unlike a failure, a degraded reader is never worth a rollback.
@@ -129,6 +137,9 @@ public final class SourceAccess implements LeaderComponent {
         reasons.add("balance the splits of source '%s'".formatted(source));
       }
     }
+    boolean isUnconditional =
+        exclusions.isEmpty() && !membership.hasDegradedMachines() && !hasUnexplainedFailure();
+    balancedEpoch = isUnconditional && reasons.isEmpty() ? context.getEpoch().value() : -1;
     return reasons;
   }
 

@@ -228,6 +228,10 @@ public final class Membership implements LeaderComponent {
     return degradedMachines.contains(worker.getMachine());
   }
 
+  public boolean hasDegradedMachines() {
+    return !degradedMachines.isEmpty();
+  }
+
   public void setDegradedMachines(Set<String> machines) {
     degradedMachines = machines;
   }

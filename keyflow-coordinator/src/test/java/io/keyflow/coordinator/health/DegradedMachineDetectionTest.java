@@ -30,6 +30,7 @@ class DegradedMachineDetectionTest {
   private final StragglerDetector detector = new StragglerDetector(Duration.ofSeconds(5), 0);
   private long nowNanos;
   private int affectedWorkerCount = 4;
+  private double ordinaryStallFraction;
   private boolean isCaughtUp = true;
   private String evidence = "";
 
@@ -86,6 +87,18 @@ class DegradedMachineDetectionTest {
             runUntilDegraded(
                 (sample, second) -> sample.queryStallFraction = second % 18 < 3 ? 0.1 : 0))
         .hasValue(20);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0.1, false", "0.3, true"})
+  void findsOnlyAFarWorseMachineAmongLateOnes(double stallFraction, boolean isDegraded) {
+    runSteadyState();
+    ordinaryStallFraction = 0.015;
+
+    OptionalInt seconds =
+        runUntilDegraded((sample, _) -> sample.queryStallFraction = stallFraction);
+
+    assertThat(seconds).isEqualTo(isDegraded ? OptionalInt.of(15) : OptionalInt.empty());
   }
 
   @ParameterizedTest
@@ -153,10 +166,12 @@ class DegradedMachineDetectionTest {
     for (int second = 0; second < 300; second++) {
       var affected = new Sample();
       symptoms.accept(affected, second);
+      var ordinary = new Sample();
+      ordinary.queryStallFraction = ordinaryStallFraction;
       List<MemberLoad> members =
           IntStream.range(0, 20)
               .mapToObj(
-                  index -> createLoad(index, index < affectedWorkerCount ? affected : new Sample()))
+                  index -> createLoad(index, index < affectedWorkerCount ? affected : ordinary))
               .toList();
       nowNanos += 1_000_000_000;
       var stragglers = detector.findStragglers(members, isCaughtUp, nowNanos);

@@ -13,6 +13,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.BooleanSupplier;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -80,11 +81,20 @@ class MachineFaultScenarioTest extends SimulationScenario {
     driver.waitUntil(() -> "the drain", () -> cluster.getMembers().size() == 4);
     long assignmentCount = getAssignmentCount();
 
-    runForSeconds(100);
-    assertThat(getAssignmentCount()).isEqualTo(assignmentCount);
+    BooleanSupplier isProbing = getWorker(2).getProcess()::isGeneratingCpuLoad;
+    assertThat(driver.waitUntil(() -> "the first probing load", isProbing))
+        .isBetween(Duration.ofSeconds(29), Duration.ofSeconds(35));
 
+    // Its failure doubles the 60 s, of which the last 30 s have the load.
+    runForSeconds(10);
     isRepaired.set(true);
-    runForSeconds(70);
+    runForSeconds(75);
+    assertThat(isProbing.getAsBoolean()).isFalse();
+    assertThat(driver.waitUntil(() -> "the second probing load", isProbing))
+        .isBetween(Duration.ofSeconds(3), Duration.ofSeconds(15));
+    assertThat(getAssignmentCount()).isEqualTo(assignmentCount);
+    assertThat(driver.waitUntilServing(assignmentCount + 1))
+        .isBetween(Duration.ofSeconds(28), Duration.ofSeconds(35));
     assertThat(listMemberMachines()).containsExactly(0, 0, 1, 1, 2, 2);
     assertNoRollback();
   }
