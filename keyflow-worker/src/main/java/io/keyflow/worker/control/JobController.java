@@ -280,6 +280,7 @@ final class JobController {
                 code,
                 schema,
                 new JobPreparation.Plan(
+                    isCandidate,
                     isCandidate ? plan.getWarmUpSplitsList() : List.of(),
                     Collections.min(
                         List.of(context.settings().warmUpDuration(), MAX_WARM_UP_DURATION)),

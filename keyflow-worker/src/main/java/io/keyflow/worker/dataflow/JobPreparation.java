@@ -10,12 +10,17 @@ public interface JobPreparation {
   /**
    * What a preparation does.
    *
+   * @param isCandidate whether the job can still be refused. Otherwise it is ready also if a table
+   *     is unreadable, because queries need not wait for that
    * @param warmUpSplits the input of the warm-up. Without any, there is none
    * @param warmUpDuration limits the warm-up
    * @param completionHandler runs on the control thread when the job is ready or has failed
    */
   record Plan(
-      List<SplitPosition> warmUpSplits, Duration warmUpDuration, Runnable completionHandler) {}
+      boolean isCandidate,
+      List<SplitPosition> warmUpSplits,
+      Duration warmUpDuration,
+      Runnable completionHandler) {}
 
   JobStatus.State getState();
 

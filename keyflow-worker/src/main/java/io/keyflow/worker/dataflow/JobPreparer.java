@@ -16,6 +16,7 @@ import io.keyflow.routing.KeyGroups;
 import io.keyflow.runtime.Clock;
 import io.keyflow.runtime.Scheduler;
 import io.keyflow.worker.shuffle.Progress;
+import io.keyflow.worker.table.ReferenceTables;
 import io.keyflow.worker.task.BackupFeed;
 import io.keyflow.worker.task.OutputQuota;
 import io.keyflow.worker.task.keyed.KeyedTask;
@@ -94,17 +95,19 @@ final class JobPreparer implements JobPreparation {
   }
 
   private void awaitTables() {
-    if (!job.getCode().getFirstTableLoad().isDone()) {
-      error =
-          tasks.getTables().listWaitConditions().stream()
-              .map(WaitCondition::getMessage)
-              .findFirst()
-              .orElse("");
+    ReferenceTables tables = tasks.getTables();
+    Optional<String> failure =
+        tables.listWaitConditions().stream().map(WaitCondition::getMessage).findFirst();
+    boolean hasTriedAll = job.getCode().getFirstTableLoad().isDone();
+    boolean lacksTable = plan.isCandidate() && !tables.areCurrent();
+    error = failure.orElse("");
+    if (hasTriedAll && lacksTable && failure.isPresent()) {
+      complete(failure); // The job's tasks would wait for the table, and so stop all input (K9).
+    } else if (!hasTriedAll || lacksTable) {
       timer = scheduler.schedule(POLL_INTERVAL, this::awaitTables);
     } else if (plan.warmUpSplits().isEmpty() || !plan.warmUpDuration().isPositive()) {
       complete(Optional.empty());
     } else {
-      error = "";
       startWarmUp();
     }
   }

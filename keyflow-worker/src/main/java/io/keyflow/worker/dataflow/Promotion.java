@@ -67,6 +67,11 @@ final class Promotion implements DataflowListener {
   }
 
   @Override
+  public void onJobChanged(JobStages job) {
+    listener.onJobChanged(job);
+  }
+
+  @Override
   public void onRestored(AttemptId attempt) {
     isRestored = true;
     if (isAdopted) {

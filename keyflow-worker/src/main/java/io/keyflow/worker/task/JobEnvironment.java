@@ -1,6 +1,8 @@
 package io.keyflow.worker.task;
 
+import io.keyflow.protocol.health.CredentialWarning;
 import io.keyflow.runtime.Clock;
+import io.keyflow.runtime.CpuContention;
 import io.keyflow.runtime.NodeEnvironment;
 import io.keyflow.runtime.Scheduler;
 import io.keyflow.runtime.Tasklet;
@@ -8,9 +10,13 @@ import io.keyflow.runtime.events.EventLog;
 import io.keyflow.runtime.transport.DatagramTransport;
 import io.keyflow.runtime.transport.Transport;
 import io.micrometer.core.instrument.MeterRegistry;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
@@ -110,6 +116,56 @@ public final class JobEnvironment implements NodeEnvironment {
   @Override
   public EventLog getEventLog() {
     return node.getEventLog();
+  }
+
+  @Override
+  public int getMachineCoreCount() {
+    return node.getMachineCoreCount();
+  }
+
+  @Override
+  public CpuContention measureCpuContention(boolean includesCoreWait) {
+    return node.measureCpuContention(includesCoreWait);
+  }
+
+  @Override
+  public void generateCpuLoad(double coreCount, Duration duration) {
+    node.generateCpuLoad(coreCount, duration);
+  }
+
+  @Override
+  public Transport createSharedTransport(String name) {
+    return node.createSharedTransport(name);
+  }
+
+  @Override
+  public Transport createControlTransport(String name) {
+    return node.createControlTransport(name);
+  }
+
+  @Override
+  public void pauseTasklets(Duration duration) {
+    node.pauseTasklets(duration);
+  }
+
+  @Override
+  public void bindCluster(String clusterId) {
+    node.bindCluster(clusterId);
+  }
+
+  @Override
+  public List<CredentialWarning> getCredentialWarnings() {
+    return node.getCredentialWarnings();
+  }
+
+  @Override
+  public <T> void callBlocking(
+      Callable<T> call,
+      Executor callbackExecutor,
+      Consumer<T> onResult,
+      Consumer<Exception> onFailure) {
+    // The default implementation uses this environment's blocking executor.
+    NodeEnvironment.super.callBlocking(call, callbackExecutor, onResult, onFailure);
   }
 
   private void runLastCall(Runnable call) {

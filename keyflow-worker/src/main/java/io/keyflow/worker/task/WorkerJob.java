@@ -19,7 +19,10 @@ public record WorkerJob(
     Map<String, Source> sources,
     ClassLoader classLoader,
     Runnable unloader) {
-  /** Returns a result that completes once every reference table has been loaded. */
+  /**
+   * Returns a result that completes once each reference table has been loaded, or has failed to
+   * load.
+   */
   public CompletableFuture<?> getFirstTableLoad() {
     return CompletableFuture.allOf(
         graph.tables().stream().map(TableNode::getFirstLoad).toArray(CompletableFuture<?>[]::new));

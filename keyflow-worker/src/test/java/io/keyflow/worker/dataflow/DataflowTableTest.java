@@ -8,18 +8,24 @@ import io.keyflow.api.JobBuilder;
 import io.keyflow.api.ReferenceTable;
 import io.keyflow.api.codec.Codecs;
 import io.keyflow.api.connector.SplitUnavailableException;
+import io.keyflow.api.evolution.JobSchema;
 import io.keyflow.api.format.Formats;
+import io.keyflow.api.graph.JobGraph;
 import io.keyflow.api.metrics.JobCounter;
 import io.keyflow.operators.view.ViewReader;
+import io.keyflow.protocol.control.JobStatus;
 import io.keyflow.routing.KeyGroups;
 import io.keyflow.worker.dataflow.CountingJob.Event;
 import io.keyflow.worker.shuffle.TaskPartitioner;
+import io.keyflow.worker.task.WorkerJob;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Reference tables (K9) and the job's metrics. Each event adds the weight that its row has. */
@@ -76,6 +82,33 @@ class DataflowTableTest {
     cluster.table.setFailure(null);
     cluster.advanceMillis(1000);
     assertThat(cluster.readCount(0, KEY)).isEqualTo(11);
+  }
+
+  /** J2. The job of the log must start anyway, because its queries need no table. */
+  @ParameterizedTest
+  @CsvSource({"true, true, STATE_FAILED", "true, false, STATE_READY", "false, true, STATE_READY"})
+  void candidateIsReadyOnlyWithItsTables(
+      boolean isCandidate, boolean isUnreadable, JobStatus.State expectedState) {
+    cluster.table.appendKeyedRecord(0, "row", "1");
+    startJob(Map.of());
+    assertSumAfterEvent(1);
+    if (isUnreadable) {
+      cluster.table.setFailure(new IOException("no topic"));
+    }
+    Dataflow dataflow = cluster.workers.getFirst().dataflow;
+    JobGraph graph = JobBuilder.buildGraph(this::defineJob);
+
+    JobPreparation preparation =
+        dataflow.prepareJob(
+            new WorkerJob(graph, "next", dataflow.getJob().getCode().sources()),
+            JobSchema.of(graph),
+            new JobPreparation.Plan(isCandidate, List.of(), Duration.ZERO, () -> {}));
+    cluster.advanceMillis(1000);
+
+    assertThat(preparation.getState()).isEqualTo(expectedState);
+    assertThat(preparation.getError().contains("no topic"))
+        .isEqualTo(expectedState == JobStatus.State.STATE_FAILED);
+    assertSumAfterEvent(2);
   }
 
   @Test
