@@ -44,6 +44,29 @@ class UnchangedKeyScenarioTest extends SimulationScenario {
     assertThat(driver.waitUntilServing(2)).isLessThan(Duration.ofMillis(120));
   }
 
+  /** Q3. The earlier lag of an unchanged key says nothing about that split's backlog. */
+  @Test
+  void reportsNoEarlierLagInAnAttemptThatAddsASplit() {
+    startCluster(4, 4, Map.of());
+    probeKeysContinually();
+    cluster.getSource().getDiscoveryStall().activateFor(Duration.ofSeconds(3));
+    cluster.getSource().addSplit();
+    cluster.getSource().stallSplit(cluster.getSource().getSplitCount() - 1);
+    cluster.addCoordinatorEventListener(
+        (type, _) -> {
+          if (type.equals("handoff_started") && getAttempt() == 1) {
+            getWorker(0).getProcess().killProcess();
+          }
+        });
+
+    driver.waitUntil(() -> "the second attempt", () -> getAttempt() == 2);
+    events.runFor(Duration.ofMillis(500));
+
+    assertThat(cluster.probeAllKeys()).isFalse();
+    listSplits().forEach(cluster.getSource()::resumeSplit);
+    driver.verifyFinalState();
+  }
+
   @ParameterizedTest
   @ValueSource(ints = {1, 30, 300})
   void keepsChangedKeysWaitingAcrossAFurtherAttempt(int delayMillis) {

@@ -366,13 +366,13 @@ public final class KeyedTask<O> extends MailboxTask implements HeldEventHandler 
   }
 
   private void rollBack(KeyedTaskPlan newPlan) {
-    replayTracker.startReplay(definition.clock().getClusterMillis());
     AttemptId previousAttempt = plan == null ? AttemptId.NONE : plan.epoch().attempt();
     if (plan != null) {
       replayTracker.recordUndoneProgress(
           Math.min(statistics.getReadUpToNanos(), definition.clock().getElapsedNanos()),
           statistics.getWatermarkMillis());
     }
+    replayTracker.startReplay(newPlan.epoch().splits(), definition.clock().getClusterMillis());
     statistics.resetReadUpTo();
     limitRestoredReadUpTo(newPlan.epoch().readUpToMillisByStage());
     discardHandoff();
@@ -413,8 +413,8 @@ public final class KeyedTask<O> extends MailboxTask implements HeldEventHandler 
   private void continueIfHandedOver() {
     if (handoff != null && handoff.isReady()) {
       BitSet previousKeyGroups = plan == null ? new BitSet() : plan.keyGroups();
-      replayTracker.startReplay(definition.clock().getClusterMillis());
       plan = handoff.adoptKeyGroups();
+      replayTracker.startReplay(plan.epoch().splits(), definition.clock().getClusterMillis());
       backupCapture.recordHandoff(previousKeyGroups, plan.keyGroups());
       handoff = null;
       possibleKeyGroups.or(plan.keyGroups());

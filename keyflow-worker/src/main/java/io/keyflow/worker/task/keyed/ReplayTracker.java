@@ -1,5 +1,7 @@
 package io.keyflow.worker.task.keyed;
 
+import org.jspecify.annotations.Nullable;
+import io.keyflow.worker.task.SplitCatalog;
 import io.keyflow.operators.KeyedOperator;
 import io.keyflow.protocol.id.AttemptId;
 import io.keyflow.worker.shuffle.Progress;
@@ -16,6 +18,11 @@ public final class ReplayTracker {
   private volatile long rolledBackAttempt = AttemptId.NONE.value();
   private volatile long unchangedReadUpToNanos = Progress.UNKNOWN_TIME;
   private volatile boolean isFinished;
+
+  private @Nullable SplitCatalog splits;
+
+  /** Whether a split has been added whose backlog the task's earlier lag does not cover (Q3). */
+  private boolean hasNewSplit;
 
   private boolean hasMarker;
   private long maxSourceTimeMillis = Long.MIN_VALUE;
@@ -57,7 +64,9 @@ public final class ReplayTracker {
 
   /** Records how far the task has got in the attempt that it is about to roll back. */
   void recordUndoneProgress(long readUpToNanos, long watermarkMillis) {
-    unchangedReadUpToNanos = Math.max(unchangedReadUpToNanos, readUpToNanos);
+    if (!hasNewSplit) {
+      unchangedReadUpToNanos = Math.max(unchangedReadUpToNanos, readUpToNanos);
+    }
     includeWatermark(watermarkMillis);
   }
 
@@ -79,7 +88,12 @@ public final class ReplayTracker {
    * than the sources' first confirmations would make the replay wait for their next, paced
    * progress.
    */
-  void startReplay(long processingMillis) {
+  void startReplay(SplitCatalog newSplits, long processingMillis) {
+    if (splits == null || !splits.hasSameNumbers(newSplits)) {
+      hasNewSplit = true;
+      unchangedReadUpToNanos = Progress.UNKNOWN_TIME;
+    }
+    splits = newSplits;
     isFinished = false;
     hasMarker = false;
     maxProcessingMillis = processingMillis;
@@ -122,6 +136,7 @@ public final class ReplayTracker {
     unchangedReadUpToNanos = Progress.UNKNOWN_TIME; // First: it does not hold for the other keys.
     maxWatermarkMillis = Long.MIN_VALUE;
     maxSourceTimeMillis = Long.MIN_VALUE;
+    hasNewSplit = false;
     operator.finishReplay();
   }
 
