@@ -246,6 +246,7 @@ class ReplicationScenarioTest extends SimulationScenario {
   @Test
   void skipsTheBarrierThatAPausedWorkerDelays() {
     startProtectedCluster(3);
+    driver.waitForCheckpoint(); // The next barrier is then not uploaded, so it may be skipped (M6).
     getWorker(0).getProcess().pauseFor(Duration.ofMillis(900));
 
     runForSeconds(2);
