@@ -1,10 +1,10 @@
 package io.keyflow.worker.task.keyed;
 
-import org.jspecify.annotations.Nullable;
-import io.keyflow.worker.task.SplitCatalog;
 import io.keyflow.operators.KeyedOperator;
 import io.keyflow.protocol.id.AttemptId;
 import io.keyflow.worker.shuffle.Progress;
+import io.keyflow.worker.task.SplitCatalog;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Follows whether one keyed task has repeated what its rollbacks have undone, and what the previous
