@@ -1,5 +1,6 @@
 package io.keyflow.tests.simulation;
 
+import java.util.ArrayList;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.keyflow.checkpoint.ManifestStore;
@@ -357,12 +358,20 @@ class HandoffScenarioTest extends SimulationScenario {
             cluster
                 .getNetwork()
                 .isolateHost("worker-1", "worker-2"::equals, Duration.ofMillis(1200)));
+    List<Long> barrierDurationsMillis = new ArrayList<>();
+    cluster.addCoordinatorEventListener(
+        (type, _) -> {
+          var checkpoint = MetadataQueries.getDurableCheckpoint(cluster.getMetadata());
+          if (type.equals("checkpoint_completed")
+              && checkpoint.getCheckpointId() == cluster.getMetadata().getHandoff().getCheckpointId()) {
+            barrierDurationsMillis.add(checkpoint.getDurationMillis());
+          }
+        });
 
     driver.callLeader(leader -> leader.drainWorker("worker-0"));
 
     assertThat(cluster.getEventCount("checkpoint_aborted")).isZero();
-    assertThat(MetadataQueries.getDurableCheckpoint(cluster.getMetadata()).getDurationMillis())
-        .isGreaterThan(1000);
+    assertThat(barrierDurationsMillis).singleElement().satisfies(millis -> assertThat(millis).isGreaterThan(1000));
     assertUnnoticed();
   }
 

@@ -105,7 +105,12 @@ class HeldEventScenarioTest extends SimulationScenario {
     driver.waitUntilServing(3);
     runForSeconds(2);
 
-    assertThat(driver.getStatus().heldKeyCount()).isOne();
+    var request = HeldEventsRequest.newBuilder().setLimit(100).build();
+    List<HeldEvent> heldEvents = driver.callLeader(leader -> leader.submitHeldEventsRequest(request));
+    // An event that was between the stages when the key was poisoned also holds its group.
+    assertThat(heldEvents).map(HeldEvent::getStage).doesNotHaveDuplicates();
+    assertThat(heldEvents).filteredOn(event -> event.getStage().equals(CountingJob.KEY_STAGE)).map(HeldEvent::getKey).containsExactly(cluster.getProducer().getKeys().getFirst());
+    assertThat(driver.getStatus().heldKeyCount()).isEqualTo(heldEvents.size());
     runForSeconds(60);
     driver.verifyFinalState();
   }
