@@ -46,8 +46,6 @@ final class Rebalancer {
   /** More joining workers than this, rounded up to whole machines, need several handoffs. */
   private static final int JOIN_STEP_WORKER_COUNT = 64;
 
-  private static final Duration MIN_EVICTION_LAG = Duration.ofSeconds(1);
-
   /** A handoff needs a job that serves. A required move waits this long for that. */
   private static final Duration SERVING_TIMEOUT = Duration.ofSeconds(10);
 
@@ -265,7 +263,7 @@ final class Rebalancer {
   private boolean hasStragglerTimedOut(Optional<WorkerFault> straggler, boolean needsStore) {
     var table = new EvictionTable(context.getConfig().recovery());
     return straggler.isPresent()
-        && membership.getJobLagMillis() >= MIN_EVICTION_LAG.toMillis()
+        && membership.hasBacklog()
         && context
             .getLoop()
             .hasElapsed(

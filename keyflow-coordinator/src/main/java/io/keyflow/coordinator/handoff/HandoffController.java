@@ -272,7 +272,7 @@ public final class HandoffController implements LeaderComponent {
     workers.sendPlans();
     // A job that lags may need the move, for memory, cores or a reader of its splits (L9, M6).
     if (missingCopyCount > 0
-        && membership.getJobLagMillis()
+        && membership.getBacklogMillis()
             < context.getConfig().recovery().unhealthyTimeout().toMillis()
         && workers.isStalledFor(PROGRESS_TIMEOUT)
         && keepsAllOwners()

@@ -37,7 +37,6 @@ import java.util.stream.Stream;
  */
 public final class HealthMonitor implements LeaderComponent {
   private static final Duration MAX_RETRY_DELAY = Duration.ofHours(24);
-  private static final Duration MIN_BACKLOG_LAG = Duration.ofSeconds(1);
 
   /** A fault counts as inherited if it starts within this many unhealthy timeouts of a removal. */
   private static final int INHERITANCE_WINDOW_TIMEOUT_COUNT = 2;
@@ -272,8 +271,7 @@ public final class HealthMonitor implements LeaderComponent {
   private Optional<WorkerFault> findSlownessFault(long nowNanos) {
     List<WorkerSession> members = membership.getMembers();
     boolean isCaughtUp =
-        MetadataQueries.isServing(context.getMetadata())
-            && membership.getJobLagMillis() < MIN_BACKLOG_LAG.toMillis();
+        MetadataQueries.isServing(context.getMetadata()) && !membership.hasBacklog();
     List<WorkerFault> machineFaults = new ArrayList<>();
     List<WorkerFault> workerFaults = new ArrayList<>();
     for (var found :

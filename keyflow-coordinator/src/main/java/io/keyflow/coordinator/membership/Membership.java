@@ -51,6 +51,7 @@ public final class Membership implements LeaderComponent {
   private static final Duration SIGNAL_SPREAD = Duration.ofMillis(300);
 
   private static final int MIN_STARVATION_REPORT_COUNT = 3;
+  private static final long MIN_BACKLOG_MILLIS = 1000;
 
   /** For a minority of the members. A silent majority has a wait reason of its own. */
   private static final long MIN_REPORTED_SILENCE_MILLIS = 1000;
@@ -151,6 +152,27 @@ public final class Membership implements LeaderComponent {
         .mapToLong(member -> member.getLagMillis().orElse(checkpointLagMillis))
         .max()
         .orElse(checkpointLagMillis);
+  }
+
+  /** Like {@link #getJobLagMillis}, but without the age of the events that a stage holds. */
+  public long getBacklogMillis() {
+    return members.stream().anyMatch(member -> member.getStatistics().getHeld().getKeyCount() > 0)
+        ? listOwners().stream()
+            .mapToLong(owner -> owner.getStatistics().getInputLagMillis())
+            .max()
+            .orElse(0)
+        : getJobLagMillis();
+  }
+
+  /** Returns whether the job lags for a reason that more CPU time could remove. */
+  public boolean hasBacklog() {
+    return getBacklogMillis() >= MIN_BACKLOG_MILLIS
+        && members.stream()
+            .filter(member -> getAssignment(member).getSplitsCount() > 0)
+            .noneMatch(
+                member ->
+                    member.isWaitingFor(WaitCondition.Kind.KIND_SOURCE_UNAVAILABLE)
+                        || member.isWaitingFor(WaitCondition.Kind.KIND_SOURCE_RECORD_FAILING));
   }
 
   /** Returns whether more standbys are likely to become available within seconds. */

@@ -1,6 +1,5 @@
 package io.keyflow.tests.simulation;
 
-import java.util.ArrayList;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.keyflow.checkpoint.ManifestStore;
@@ -22,6 +21,7 @@ import io.keyflow.tests.simulation.workload.InputProducer;
 import io.keyflow.tests.simulation.workload.SourceFunctionFaults;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -363,7 +363,8 @@ class HandoffScenarioTest extends SimulationScenario {
         (type, _) -> {
           var checkpoint = MetadataQueries.getDurableCheckpoint(cluster.getMetadata());
           if (type.equals("checkpoint_completed")
-              && checkpoint.getCheckpointId() == cluster.getMetadata().getHandoff().getCheckpointId()) {
+              && checkpoint.getCheckpointId()
+                  == cluster.getMetadata().getHandoff().getCheckpointId()) {
             barrierDurationsMillis.add(checkpoint.getDurationMillis());
           }
         });
@@ -371,7 +372,9 @@ class HandoffScenarioTest extends SimulationScenario {
     driver.callLeader(leader -> leader.drainWorker("worker-0"));
 
     assertThat(cluster.getEventCount("checkpoint_aborted")).isZero();
-    assertThat(barrierDurationsMillis).singleElement().satisfies(millis -> assertThat(millis).isGreaterThan(1000));
+    assertThat(barrierDurationsMillis)
+        .singleElement()
+        .satisfies(millis -> assertThat(millis).isGreaterThan(1000));
     assertUnnoticed();
   }
 

@@ -106,10 +106,14 @@ class HeldEventScenarioTest extends SimulationScenario {
     runForSeconds(2);
 
     var request = HeldEventsRequest.newBuilder().setLimit(100).build();
-    List<HeldEvent> heldEvents = driver.callLeader(leader -> leader.submitHeldEventsRequest(request));
+    List<HeldEvent> heldEvents =
+        driver.callLeader(leader -> leader.submitHeldEventsRequest(request));
     // An event that was between the stages when the key was poisoned also holds its group.
     assertThat(heldEvents).map(HeldEvent::getStage).doesNotHaveDuplicates();
-    assertThat(heldEvents).filteredOn(event -> event.getStage().equals(CountingJob.KEY_STAGE)).map(HeldEvent::getKey).containsExactly(cluster.getProducer().getKeys().getFirst());
+    assertThat(heldEvents)
+        .filteredOn(event -> event.getStage().equals(CountingJob.KEY_STAGE))
+        .map(HeldEvent::getKey)
+        .containsExactly(cluster.getProducer().getKeys().getFirst());
     assertThat(driver.getStatus().heldKeyCount()).isEqualTo(heldEvents.size());
     runForSeconds(60);
     driver.verifyFinalState();

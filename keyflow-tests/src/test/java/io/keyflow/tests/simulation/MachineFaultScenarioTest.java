@@ -63,6 +63,28 @@ class MachineFaultScenarioTest extends SimulationScenario {
     assertNoRollback();
   }
 
+  /** A new leader has seen no input rate of a job without lag. */
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void drainsADegradedMachineWhileAHeldKeyOrAnOfflinePartitionRaisesTheLag(boolean isHeld) {
+    startCluster(6, 2, Map.of());
+    if (isHeld) {
+      cluster.getProducer().poisonKey(cluster.getProducer().getKeys().getFirst(), PERMANENT);
+    } else {
+      cluster.getSource().getFirstSplitOutage().activateFor(PERMANENT);
+    }
+    runForSeconds(10);
+    cluster.getLeader().getProcess().loseMachine();
+    runForSeconds(10);
+    assertThat(driver.getStatus().lagMs()).isGreaterThan(5_000);
+
+    new FaultInjector(cluster).degradeMachine(1, PERMANENT);
+
+    assertThat(driver.waitUntil(() -> "the drain", () -> cluster.getMembers().size() == 4))
+        .isLessThan(Duration.ofSeconds(20));
+    assertNoRollback();
+  }
+
   @Test
   void keepsOutAMachineThatStallsOnlyUnderLoad() {
     startCluster(6, 2, Map.of());

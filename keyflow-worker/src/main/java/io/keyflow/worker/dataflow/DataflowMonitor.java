@@ -60,6 +60,10 @@ final class DataflowMonitor {
   }
 
   long getLagMillis() {
+    return computeLagMillis(tasks.stages());
+  }
+
+  private long computeLagMillis(List<List<KeyedTask<?>>> stages) {
     // No streams: every heartbeat and a recovery's CatchUpGate call this.
     long readUpToNanos = Progress.NO_INPUT;
     for (List<SourceTask<?>> sourceTasks : tasks.sources()) {
@@ -67,7 +71,7 @@ final class DataflowMonitor {
         readUpToNanos = limitToKnownTime(readUpToNanos, task.getStatus().getLag().readUpToNanos());
       }
     }
-    for (List<KeyedTask<?>> stageTasks : tasks.stages()) {
+    for (List<KeyedTask<?>> stageTasks : stages) {
       for (KeyedTask<?> task : stageTasks) {
         readUpToNanos =
             limitToKnownTime(readUpToNanos, task.getStatistics().getReportedReadUpToNanos());
@@ -144,6 +148,7 @@ final class DataflowMonitor {
       sample.clearSourceLagRecords().clearSourceLagEpoch(); // Other workers own these splits.
     }
     return sample
+        .setInputLagMillis(computeLagMillis(tasks.stages().stream().limit(1).toList()))
         .setStateCapacityBytes(memory.getLimits().getReportedCapacityBytes())
         .setLacksBackupMemory(
             epoch != null && epoch.memoryQuota().getBackupMemory().refusesBackups())
