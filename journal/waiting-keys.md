@@ -46,11 +46,11 @@ would remove only the first wait, which follows the second within tens of millis
 ## Where the time of `dense` goes
 
 After the commit, the 8 cores are saturated. By the steady state's costs, 150 ms hold about 0.56 CPU-seconds of undo and replay, and 0.9 of new input, queries and compilation.
-Profiles of a reduced `dense` on a shared machine, five losses, gave the compilers 31-41% of the samples, and showed:
+Profiles of a reduced `dense` on a shared machine, four losses, gave the compilers 31-41% of the samples, and showed:
 
 | Finding | Change |
 |---|---|
-| With an ahead-of-time cache, `BatchPacker.unpackBatch` was interpreted throughout the first recovery, and the undo loop was not optimized. The cache raises the thresholds of methods that were cold in training by factors of 100 and 250 | Lower thresholds for those methods in `worker.jvm`. The compilation log then shows them optimized before any fault |
+| With an ahead-of-time cache, `BatchPacker.unpackBatch` was interpreted throughout the first recovery. The cache raises the thresholds of methods that were cold in training by factors of 100 and 250 | A lower threshold in `worker.jvm`, with which it is compiled before any fault. The same did not get the undo loop past the first compiler, because its warm-up ends too early |
 | The check for rolled-back keys brought a second class to the call site of reads, and discarded their compiled code | It shares the reads' instance |
 | Input from the 200 ms between the preview and the commit is applied, undone and applied again | A busy worker pauses its input from the preview until the replay marker. A small worker does not, because a wrong suspicion would cost more freshness than its replay takes |
 | All reads that a client moves to a promoted owner were refused and sent again | They wait in the client |

@@ -23,12 +23,12 @@ public record SourceConfig(
     @Setting(
             defaultValue = "700ms",
             description =
-                "After a rollback, queries are refused until the job is less than this far behind its input, but for at most 1 s after the state is restored.")
+                "After a rollback, the keys that it may have changed are refused until the job is less than this far behind its input, but for at most 1 s after the state is restored.")
         Duration catchUpLag,
     @Setting(
             defaultValue = "true",
             description =
-                "With `false`, a recovery waits for `source.catch-up-lag` without a time limit, also while a partition is unreachable.")
+                "With `false`, all keys wait for the input from before a recovery and for `source.catch-up-lag` without a time limit, also while a partition is unreachable.")
         boolean serveWhileBehind,
     // Off by default, because an edit can leave the same files as a rotation, and would count
     // twice.
