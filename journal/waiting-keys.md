@@ -40,8 +40,12 @@ Wrong at first:
 No earlier answer can reflect more than a source task has sent. So the marker of a split that stays with its task follows the replay buffer, and only the lost splits need a reply from Kafka.
 [An earlier entry](attempt-preview.md) rejected this because it weakens R2. It does: a recovery may now serve without input that had arrived but was never applied, within `source.catch-up-lag`.
 
-**The slowest machine is still awaited twice.** Its sources must send their replay, and no lease is granted until it has released its own or that has expired (P4). Sending retained records to a suspect's backups during the preview
-would remove only the first wait, which follows the second within tens of milliseconds, so it was not built. Draining such machines removes both.
+**The slowest machine is still awaited twice.** Its sources must send their replay, and no lease is granted until it has released its own or that has expired (P4).
+In 12 simulated losses with 200 workers, five of the 25 machines stopped for half of the time, in bursts of 10-250 ms, and were not drained yet. The first lease came 54-231 ms after the commit (median 147).
+The median worker had caught up at most 11 ms later in eight losses, and 52-142 ms later in four.
+
+So the release is the larger wait, and R4 does not shorten it. Sending retained records to a suspect's backups during the preview would remove only the smaller one, and was not built.
+Grants that end with the suspect's own lease would limit the larger one to about 160 ms (calculated), and risk refusals at each wrong suspicion. Draining such machines removes both waits.
 
 ## Where the time of `dense` goes
 
