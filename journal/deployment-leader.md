@@ -23,6 +23,9 @@ A release of a job stopped all answers for 15-44 s: a savepoint, a restart of ev
 - An import copied the savepoint's job into its manifest. A later restore without the log would have run that savepoint's jar.
 - A stopped job waited for all standbys to prepare the candidate, but a worker that cannot load the running job prepares no other. So a lost jar could not be replaced.
 - After a restart of all nodes, the job started on the first worker that had fetched the jar, because the join delay counts from the connection.
+- The leader built the candidate's graph in its own JVM. A static array of 1.2 GB ended it, the command repeated the request at the next leader, and the quorum was lost, all in a `--check`. The definition now runs first in a child process with a quarter of the heap.
+- A stage that kept failing could never be dropped, because it held new events right after each `set-aside`. Hence `--discard-held-events`. Setting them aside at the barrier would need a further step on every worker.
+- A reference table without a topic passed all checks, and then stopped the input.
 
 ## Measurements
 
@@ -34,4 +37,4 @@ A release of a job stopped all answers for 15-44 s: a savepoint, a restart of ev
 | Second | 1.6 s | 75 ms | 171 ms |
 | Third | 1.1 s | 71 ms | 123 ms |
 
-The checker found no violation.
+The checker found no violation. These runs precede the trial in a child process, which adds its start-up to the first column.

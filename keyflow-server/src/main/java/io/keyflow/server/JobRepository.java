@@ -38,13 +38,31 @@ public final class JobRepository {
    */
   public LoadedJob loadJob(JobDescriptor job) throws IOException {
     JobCode code = job.getCode();
-    Path jar = Files.createTempFile(Files.createDirectories(directory), "job-", ".jar");
+    Path jar = fetchJar(code);
     try {
-      try (OutputStream output = Files.newOutputStream(jar)) {
-        JobJars.readJar(store, code, output);
-      }
       return LoadedJob.loadTemporaryJar(
           jar, code.getClassName(), new TreeMap<>(code.getParametersMap()), job.getFingerprint());
+    } catch (IOException | RuntimeException e) {
+      Files.deleteIfExists(jar);
+      throw e;
+    }
+  }
+
+  /** See {@link DefinitionTrial}. */
+  void testDefinition(JobCode code) throws IOException {
+    Path jar = fetchJar(code);
+    try {
+      DefinitionTrial.runTrial(jar, code);
+    } finally {
+      Files.deleteIfExists(jar);
+    }
+  }
+
+  private Path fetchJar(JobCode code) throws IOException {
+    Path jar = Files.createTempFile(Files.createDirectories(directory), "job-", ".jar");
+    try (OutputStream output = Files.newOutputStream(jar)) {
+      JobJars.readJar(store, code, output);
+      return jar;
     } catch (IOException | RuntimeException e) {
       Files.deleteIfExists(jar);
       throw e;

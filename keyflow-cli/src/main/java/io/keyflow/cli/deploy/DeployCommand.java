@@ -82,6 +82,11 @@ public final class DeployCommand implements Runnable {
   private Set<String> droppedStages = new LinkedHashSet<>();
 
   @Option(
+      names = "--discard-held-events",
+      description = "With --drop-stage: also discards the events that are held in that stage.")
+  private boolean discardsHeldEvents;
+
+  @Option(
       names = "--drop-state",
       paramLabel = "STAGE/STATE",
       description = "The same for one state of a stage that stays.")
@@ -124,7 +129,8 @@ public final class DeployCommand implements Runnable {
         droppedStages,
         droppedStates,
         check,
-        skipsWarmUp);
+        skipsWarmUp,
+        discardsHeldEvents);
   }
 
   /** A local cluster gets the topics of a deployed job, as it does those of its first one. */

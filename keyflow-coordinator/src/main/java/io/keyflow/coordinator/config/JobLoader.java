@@ -2,6 +2,7 @@ package io.keyflow.coordinator.config;
 
 import io.keyflow.api.connector.Source;
 import io.keyflow.api.graph.JobGraph;
+import io.keyflow.protocol.manifest.JobCode;
 import io.keyflow.protocol.manifest.JobDescriptor;
 import io.keyflow.runtime.config.ConfigException;
 import java.io.IOException;
@@ -37,6 +38,13 @@ public interface JobLoader {
    * @throws ConfigException if the jar has no such job
    */
   LoadedGraph loadGraph(JobDescriptor job) throws IOException;
+
+  /**
+   * Tests that {@link #loadGraph} would not end this process. Blocks.
+   *
+   * @throws ConfigException if the job's definition exhausts the heap, exits or does not return
+   */
+  default void testDefinition(JobCode code) throws IOException {}
 
   /** Creates a connector, without performing I/O. */
   Source createSource(String uri);

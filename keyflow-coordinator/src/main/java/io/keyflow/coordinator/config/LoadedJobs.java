@@ -11,6 +11,7 @@ import io.keyflow.checkpoint.OutputRecords;
 import io.keyflow.protocol.manifest.JobCode;
 import io.keyflow.protocol.manifest.JobDescriptor;
 import io.keyflow.protocol.metadata.ClusterMetadata;
+import io.keyflow.protocol.metadata.RetiredJob;
 import io.keyflow.runtime.Failures;
 import java.io.IOException;
 import java.util.HashSet;
@@ -72,7 +73,7 @@ public final class LoadedJobs {
   public JobDeployment loadJob(JobDescriptor job) throws IOException {
     Optional<JobDeployment> loaded = findJob(job);
     try {
-      return loaded.isPresent() ? loaded.get() : loadJob(job, _ -> job.getCode());
+      return loaded.isPresent() ? loaded.get() : addJob(job, _ -> job.getCode());
     } catch (IOException | RuntimeException e) {
       latestFailure = new LoadFailure(job.getFingerprint(), Failures.describeFailure(e));
       throw e;
@@ -87,8 +88,19 @@ public final class LoadedJobs {
         .map(LoadFailure::cause);
   }
 
-  /** Loads a job whose URIs depend on its graph. {@code binder} returns the code with them. */
-  public JobDeployment loadJob(JobDescriptor job, Function<JobGraph, JobCode> binder)
+  /** Loads a job that has never run. {@code binder} returns its code with the URIs of its graph. */
+  public JobDeployment loadCandidate(JobDescriptor job, Function<JobGraph, JobCode> binder)
+      throws IOException {
+    loader.testDefinition(job.getCode());
+    return addJob(job, binder);
+  }
+
+  /** Creates the connector of a reference table, which no loaded job has. */
+  public Source createSource(String uri) {
+    return loader.createSource(uri);
+  }
+
+  private JobDeployment addJob(JobDescriptor job, Function<JobGraph, JobCode> binder)
       throws IOException {
     JobLoader.LoadedGraph loaded = loader.loadGraph(job);
     boolean isAdded = false;
@@ -125,10 +137,21 @@ public final class LoadedJobs {
     return names;
   }
 
-  /** Removes the jobs that {@link #listUsedJars} lacks, and unloads them on {@code executor}. */
+  /**
+   * Removes the jobs that are no longer needed, and unloads them on {@code executor}. Of an earlier
+   * job, only its own connectors can still be in use.
+   */
   public void unloadUnusedJobs(Supplier<ClusterMetadata> metadataSupplier, Executor executor) {
     Set<String> unusedNames = new TreeSet<>(entriesByJarName.keySet());
-    unusedNames.removeAll(listUsedJars(metadataSupplier));
+    unusedNames.removeAll(pinnedJarNames);
+    ClusterMetadata metadata = metadataSupplier.get();
+    unusedNames.remove(metadata.getJob().getCode().getJarName());
+    for (RetiredJob retired : metadata.getRetiredJobsList()) {
+      Entry entry = entriesByJarName.get(retired.getJarName());
+      if (entry != null && hasOwnConnector(entry.job().graph())) {
+        unusedNames.remove(retired.getJarName());
+      }
+    }
     for (String name : unusedNames) {
       Optional.ofNullable(entriesByJarName.remove(name))
           .ifPresent(entry -> executor.execute(entry.unloadAction()));
@@ -156,6 +179,11 @@ public final class LoadedJobs {
           ? sink
           : loadJob(manifest.getJob()).sinks().findSink(manifest, sinkName);
     };
+  }
+
+  private static boolean hasOwnConnector(JobGraph graph) {
+    return graph.sources().stream().anyMatch(source -> source.connector() != null)
+        || graph.sinks().stream().anyMatch(sink -> sink.connector() != null);
   }
 
   private JobDeployment bindJob(JobLoader.LoadedGraph loaded, String fingerprint, JobCode code) {

@@ -5,6 +5,8 @@ import static java.util.Objects.requireNonNull;
 
 import io.keyflow.api.connector.AccessProbe;
 import io.keyflow.api.connector.CheckpointStore;
+import io.keyflow.api.connector.SplitEnumerator;
+import io.keyflow.api.graph.TableNode;
 import io.keyflow.checkpoint.JobJars;
 import io.keyflow.checkpoint.ManifestStore;
 import io.keyflow.coordinator.config.JobDeployment;
@@ -57,7 +59,7 @@ record Candidate(
           JobJars.writeJar(jobs.getConfiguredJob().store(), builder.getJarName(), content));
     }
     JobCode code = builder.build();
-    return jobs.loadJob(
+    return jobs.loadCandidate(
         JobDescriptor.newBuilder().setFingerprint(computeFingerprint(code)).setCode(code).build(),
         graph -> request.bindConnectors(code, graph, running));
   }
@@ -78,6 +80,7 @@ record Candidate(
             Set.of(),
             readEarlierInput(job.store(), metadata));
     candidate.probeNewSinks();
+    candidate.probeNewTables(jobs);
     return candidate.hasSameSources() ? candidate : candidate.surveySources(metadata);
   }
 
@@ -129,10 +132,30 @@ record Candidate(
                             .equals(previousJob.get().code().getSourceUrisMap().get(name)));
   }
 
+  private JobCode getPreviousCode() {
+    return previousJob.map(JobDeployment::code).orElse(previous.getCode());
+  }
+
+  /** No event is processed while a reference table is unreadable (K9). */
+  private void probeNewTables(LoadedJobs jobs) throws IOException {
+    for (TableNode<?> table : job.graph().tables()) {
+      String uri = job.code().getSourceUrisOrThrow(table.getName());
+      if (!getPreviousCode().getSourceUrisMap().containsValue(uri)) {
+        try (SplitEnumerator enumerator = jobs.createSource(uri).createEnumerator()) {
+          var _ = enumerator.discoverSplits();
+        } catch (IOException e) {
+          throw new IOException(
+              "Cannot list the splits of table %s: %s"
+                  .formatted(table.getName(), Failures.describeFailure(e)),
+              e);
+        }
+      }
+    }
+  }
+
   /** An unreachable sink of the running job must not prevent a deployment, which may repair it. */
   private void probeNewSinks() throws IOException {
-    Map<String, String> previousUris =
-        previousJob.map(JobDeployment::code).orElse(previous.getCode()).getSinkUrisMap();
+    Map<String, String> previousUris = getPreviousCode().getSinkUrisMap();
     for (Map.Entry<String, String> uri : job.code().getSinkUrisMap().entrySet()) {
       if (!previousUris.containsValue(uri.getValue())) {
         AccessProbe probe = requireNonNull(job.sinks().getSinks().get(uri.getKey())).createProbe();

@@ -1,7 +1,5 @@
 package io.keyflow.coordinator.deployment;
 
-import static java.util.stream.Collectors.toSet;
-
 import com.google.protobuf.ByteString;
 import io.keyflow.api.evolution.JobComparison;
 import io.keyflow.api.evolution.JobSchema;
@@ -48,13 +46,14 @@ final class DeploymentPlan {
             stored,
             JobSchema.of(candidate.job().graph()),
             new Removals(request.dropStages(), request.dropStates()),
-            listStagesWithHeldEvents(input));
+            Set.of());
     comparison.changes().stream()
         .filter(change -> change.kind() != JobComparison.Kind.REFUSED)
         .forEach(change -> changes.add(change.toString()));
     comparison
         .listChanges(JobComparison.Kind.REFUSED)
         .forEach(change -> refusals.add(change.path() + ": " + change.description()));
+    checkHeldEvents(stored, request, input);
     JobSchema schema = comparison.isRefused() ? stored : comparison.schema();
     descriptor =
         candidate.job().describeJob().toBuilder()
@@ -87,11 +86,24 @@ final class DeploymentPlan {
     return needsSavedCheckpoint;
   }
 
-  private static Set<String> listStagesWithHeldEvents(InputPosition input) {
-    return input.getWatermarksList().stream()
-        .filter(stage -> stage.getSnapshotTimes().hasHeldReadUpToMillis())
-        .map(StageWatermark::getStage)
-        .collect(toSet());
+  /** A stage that keeps failing holds further events as soon as the earlier ones are set aside. */
+  private void checkHeldEvents(JobSchema stored, DeploymentRequest request, InputPosition input) {
+    JobSchema declared = JobSchema.of(candidate.job().graph());
+    for (StageWatermark stage : input.getWatermarksList()) {
+      String name = stage.getStage();
+      if (!stage.getSnapshotTimes().hasHeldReadUpToMillis()
+          || declared.findStage(name).isPresent()
+          || stored.findStage(name).isEmpty()) {
+        continue;
+      }
+      if (request.discardHeldEvents()) {
+        changes.add("dropped %s: its held events are discarded.".formatted(name));
+      } else {
+        refusals.add(
+            "%s: the job lacks this stage, which has held events. Store them with `keyflow rejected set-aside`, or give them up with --discard-held-events."
+                .formatted(name));
+      }
+    }
   }
 
   private SplitChanges continuePositions(InputPosition input) {

@@ -25,6 +25,7 @@ import org.jspecify.annotations.Nullable;
  * @param dropStates each is a stage's name, a slash and a state's name
  * @param check only report the changes
  * @param skipWarmUp the workers only load the job
+ * @param discardHeldEvents the stages of {@code dropStages} are dropped with their held events
  */
 public record DeploymentRequest(
     String id,
@@ -37,7 +38,8 @@ public record DeploymentRequest(
     Set<String> dropStages,
     Set<String> dropStates,
     boolean check,
-    boolean skipWarmUp) {
+    boolean skipWarmUp,
+    boolean discardHeldEvents) {
   private static final Pattern ID = Pattern.compile("[0-9A-Za-z-]{1,64}");
 
   /** Takes a null collection, which JSON has for an omitted field, as empty. */
@@ -54,7 +56,18 @@ public record DeploymentRequest(
   /** Returns a request that changes only the jar and {@code parameters}. */
   public static DeploymentRequest of(String id, Map<String, String> parameters) {
     return new DeploymentRequest(
-        id, null, null, parameters, Set.of(), Map.of(), Map.of(), Set.of(), Set.of(), false, false);
+        id,
+        null,
+        null,
+        parameters,
+        Set.of(),
+        Map.of(),
+        Map.of(),
+        Set.of(),
+        Set.of(),
+        false,
+        false,
+        false);
   }
 
   static void checkId(@Nullable String id) {

@@ -97,7 +97,18 @@ class JarUploadsTest {
     store.writeObject("job.jar", jar);
     var request =
         new DeploymentRequest(
-            "a", "s3://bucket/job.jar", null, null, null, null, null, null, null, false, false);
+            "a",
+            "s3://bucket/job.jar",
+            null,
+            null,
+            null,
+            null,
+            null,
+            null,
+            null,
+            false,
+            false,
+            false);
 
     try (InputStream content = uploads.findJar(request).openJar(CLASS_NAME)) {
       assertThat(content).hasBinaryContent(jar);

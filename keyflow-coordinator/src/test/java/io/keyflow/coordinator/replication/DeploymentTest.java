@@ -31,6 +31,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 class DeploymentTest {
   private LeaderFixture cluster = new LeaderFixture(3, Map.of());
   private int requestCount;
+  private boolean discardsHeldEvents;
 
   @ParameterizedTest
   @CsvSource({"3, true", "3, false", "1, true"})
@@ -108,6 +109,22 @@ class DeploymentTest {
     assertThat(status.phase()).isEqualTo(DeploymentPhase.DEPLOYED);
     assertThat(cluster.workers.getFirst().getLatestPlan().getAddedStagesList())
         .containsExactly("second");
+  }
+
+  @Test
+  void dropsEventsThatAreHeldAtTheLastBarrierOnlyWithAConfirmation() {
+    var _ = deployJob(Map.of());
+    String id = startDeployment(Map.of("stage", "second"), Set.of("first"));
+    cluster.waitUntil(() -> getStatus(id).phase() == DeploymentPhase.PREPARING);
+    cluster.workers.getFirst().heldStage = "first";
+
+    assertThat(waitForOutcome(id).message()).contains("--discard-held-events");
+
+    discardsHeldEvents = true;
+    DeploymentStatus status =
+        waitForOutcome(startDeployment(Map.of("stage", "second"), Set.of("first")));
+    assertThat(status.phase()).isEqualTo(DeploymentPhase.DEPLOYED);
+    assertThat(status.changes()).contains("dropped first: its held events are discarded.");
   }
 
   @Test
@@ -194,8 +211,9 @@ class DeploymentTest {
     }
     cluster.events.runFor(Duration.ofSeconds(1));
     assertThat(countJars()).isEqualTo(5);
+    assertThat(cluster.jobLoader.loadedCount).isOne();
 
-    cluster.waitUntil(() -> countJars() == 1 && cluster.jobLoader.loadedCount == 1);
+    cluster.waitUntil(() -> countJars() == 1);
     assertThat(listJarNames())
         .containsExactly(cluster.getMetadata().getJob().getCode().getJarName());
   }
@@ -263,7 +281,8 @@ class DeploymentTest {
             droppedStages,
             Set.of(),
             false,
-            false);
+            false,
+            discardsHeldEvents);
     return waitForResult(
             cluster.coordinator.deployJob(request, _ -> new ByteArrayInputStream(new byte[10])))
         .id();

@@ -62,6 +62,7 @@ final class ScriptedWorker implements ConnectionHandler {
 
   JobStatus.State candidateState = JobStatus.State.STATE_READY;
 
+  @Nullable String heldStage;
   boolean declinesUploads;
   boolean hasOutput;
   boolean hasSeededBackups = true;
@@ -204,6 +205,13 @@ final class ScriptedWorker implements ConnectionHandler {
           .setId(split)
           .setIdentity(LeaderFixture.SPLIT_IDENTITY)
           .setNextOffset(Math.min(maxSplitOffset, trigger.getCheckpointId()));
+    }
+    if (heldStage != null) {
+      input
+          .addWatermarksBuilder()
+          .setStage(heldStage)
+          .getSnapshotTimesBuilder()
+          .setHeldReadUpToMillis(0);
     }
     ReplicationAcknowledgement.Builder replicated =
         ReplicationAcknowledgement.newBuilder()

@@ -54,6 +54,7 @@ public final class SimulatedDeployer {
             removesAudit ? Set.of(AuditStage.NAME) : Set.of(),
             Set.of(),
             false,
+            false,
             false),
         result);
     return result;
