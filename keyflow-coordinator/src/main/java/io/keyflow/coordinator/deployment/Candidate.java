@@ -12,11 +12,13 @@ import io.keyflow.checkpoint.ManifestStore;
 import io.keyflow.coordinator.config.JobDeployment;
 import io.keyflow.coordinator.config.LoadedJobs;
 import io.keyflow.coordinator.metadata.MetadataQueries;
+import io.keyflow.coordinator.source.SourceEnumerator;
 import io.keyflow.coordinator.source.SourceSurvey;
 import io.keyflow.protocol.manifest.InputPosition;
 import io.keyflow.protocol.manifest.JobCode;
 import io.keyflow.protocol.manifest.JobDescriptor;
 import io.keyflow.protocol.manifest.SplitId;
+import io.keyflow.protocol.manifest.SplitPosition;
 import io.keyflow.protocol.metadata.ClusterMetadata;
 import io.keyflow.protocol.metadata.CompletedCheckpoint;
 import io.keyflow.runtime.Failures;
@@ -27,6 +29,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeSet;
 
 /**
  * A job that the leader has loaded in order to deploy it. Immutable.
@@ -35,7 +38,7 @@ import java.util.Set;
  * @param previousJob empty if this coordinator has not loaded that job
  * @param survey empty if both jobs read the same sources
  * @param surveyedSplits the splits that had a position at the time of the survey
- * @param earlierInput the positions of some seconds ago, after which there is input to warm up on
+ * @param earlierInput positions after which there is input to warm up on
  */
 record Candidate(
     JobDeployment job,
@@ -78,7 +81,7 @@ record Candidate(
             previousJob,
             Optional.empty(),
             Set.of(),
-            readEarlierInput(job.store(), metadata));
+            rewindIdleSources(job, readEarlierInput(job.store(), metadata), metadata.getInput()));
     candidate.probeNewSinks();
     candidate.probeNewTables(jobs);
     return candidate.hasSameSources() ? candidate : candidate.surveySources(metadata);
@@ -111,6 +114,28 @@ record Candidate(
     } catch (IOException _) {
       return metadata.getInput();
     }
+  }
+
+  /** A source without recent input returns to its start, or else the job would start untested. */
+  private static InputPosition rewindIdleSources(
+      JobDeployment job, InputPosition earlier, InputPosition present) {
+    Map<SplitId, SplitPosition> positions = MetadataQueries.indexBySplit(earlier);
+    Set<String> idleSources = new TreeSet<>(job.sources().keySet());
+    for (SplitPosition split : present.getSplitsList()) {
+      if (positions.getOrDefault(split.getId(), split).getNextOffset() < split.getNextOffset()) {
+        idleSources.remove(split.getId().getSource());
+      }
+    }
+    for (String name : idleSources) {
+      try (SplitEnumerator enumerator =
+          requireNonNull(job.sources().get(name)).createEnumerator()) {
+        SourceEnumerator.discoverSplits(name, enumerator)
+            .forEach(start -> positions.put(start.getId(), start));
+      } catch (IOException _) {
+        // An unreachable source of the running job prevents no deployment.
+      }
+    }
+    return InputPosition.newBuilder().addAllSplits(positions.values()).build();
   }
 
   /** The jar's name is unique, so a return to an earlier jar also gets a new fingerprint. */

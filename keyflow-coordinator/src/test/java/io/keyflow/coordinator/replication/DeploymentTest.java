@@ -11,8 +11,10 @@ import io.keyflow.coordinator.metadata.MetadataQueries;
 import io.keyflow.protocol.control.AttemptFailure;
 import io.keyflow.protocol.control.AttemptPlan;
 import io.keyflow.protocol.control.CoordinatorMessage;
+import io.keyflow.protocol.control.JobPlan;
 import io.keyflow.protocol.control.JobStatus;
 import io.keyflow.protocol.control.TriggerCheckpoint;
+import io.keyflow.protocol.manifest.SplitPosition;
 import io.keyflow.protocol.metadata.Attempt;
 import io.keyflow.protocol.metadata.ClusterMetadata;
 import java.io.ByteArrayInputStream;
@@ -58,6 +60,23 @@ class DeploymentTest {
           .isEqualTo(cluster.getMetadata().getJob().getFingerprint());
       assertThat(plan.getAddedStagesList()).containsExactly("first");
     }
+  }
+
+  @Test
+  void warmsUpFromTheStartOfASourceThatHasNoRecentInput() {
+    cluster.workers.forEach(worker -> worker.maxSplitOffset = 1);
+    cluster.events.runFor(Duration.ofMinutes(1));
+
+    var _ = deployJob(Map.of());
+
+    assertThat(
+            cluster
+                .workers
+                .getFirst()
+                .listReceived(CoordinatorMessage::hasJobPlan, CoordinatorMessage::getJobPlan))
+        .flatMap(JobPlan::getWarmUpSplitsList)
+        .extracting(SplitPosition::getNextOffset)
+        .containsExactly(0L);
   }
 
   @Test
