@@ -1,5 +1,7 @@
 package io.keyflow.server;
 
+import static java.util.Objects.requireNonNull;
+
 import io.keyflow.protocol.manifest.JobCode;
 import io.keyflow.runtime.config.ConfigException;
 import java.io.IOException;
@@ -89,7 +91,7 @@ public final class DefinitionTrial {
 
   private static List<String> createCommand(Path jar, long heapMebibytes) {
     List<String> command = new ArrayList<>();
-    command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
+    command.add(Path.of(requireNonNull(System.getProperty("java.home")), "bin", "java").toString());
     ManagementFactory.getRuntimeMXBean().getInputArguments().stream()
         .filter(option -> option.startsWith("--") || option.startsWith("-D"))
         .filter(option -> !option.startsWith("-Dcom.sun.management"))
@@ -102,7 +104,7 @@ public final class DefinitionTrial {
             "-XX:TieredStopAtLevel=1",
             "-XX:-UsePerfData",
             "-cp",
-            System.getProperty("java.class.path"),
+            requireNonNull(System.getProperty("java.class.path")),
             DefinitionTrial.class.getName(),
             jar.toString()));
     return command;
