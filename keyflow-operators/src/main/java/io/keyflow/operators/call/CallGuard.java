@@ -1,5 +1,7 @@
 package io.keyflow.operators.call;
 
+import java.util.Optional;
+
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.lang.management.ManagementFactory;
@@ -196,5 +198,10 @@ public final class CallGuard {
     boolean isCancelled = cancelledCallNumber == callNumber - 1;
     cancelledCallNumber = NO_CALL;
     return isCancelled ? timeout : failure;
+  }
+
+  /** Returns the failure of the latest call that has exceeded its timeout, if any has. */
+  public synchronized Optional<CallTimeoutException> findLatestTimeout() {
+    return Optional.ofNullable(timeout);
   }
 }

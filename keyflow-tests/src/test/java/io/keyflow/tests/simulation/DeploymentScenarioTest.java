@@ -119,12 +119,14 @@ class DeploymentScenarioTest extends SimulationScenario {
     cluster.getProducer().raiseRate();
     runForSeconds(1);
 
-    DeploymentStatus status = waitForOutcome(deployer.deployJob(Audit.FIRST, false, defect));
+    long startNanos = events.getNowNanos();
+DeploymentStatus status = waitForOutcome(deployer.deployJob(Audit.FIRST, false, defect));
 
     assertThat(status.phase()).isEqualTo(DeploymentPhase.REFUSED);
     assertThat(status.message()).containsAnyOf("Injected fault", "worker.function-timeout");
-    assertNoRollback();
-    getWorker(0).endDefectHangs();
+    assertThat(Duration.ofNanos(events.getNowNanos() - startNanos)).as("time until the refusal, of which one function timeout is 2 s").isLessThan(Duration.ofSeconds(3));
+assertNoRollback();
+getWorker(0).endDefectHangs();
     deployAndRun(Audit.LAST, false);
     assertThat(getWorker(0).getLoadedJobCount()).isOne();
     driver.verifyFinalState();

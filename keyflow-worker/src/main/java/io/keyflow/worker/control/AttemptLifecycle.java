@@ -68,8 +68,6 @@ final class AttemptLifecycle {
 
   /** Stops serving. Only afterwards may the caller roll state back or report the new attempt. */
   void enterAttempt(AttemptPlan plan, Assignment assignment) {
-    lease.releaseAttemptsBelow(plan.getAttempt());
-    serving.stopServing();
     progress =
         new AttemptProgress(
             new AttemptId(plan.getAttempt()),
@@ -81,6 +79,10 @@ final class AttemptLifecycle {
                     ? plan.getReplicatedRestore().getCheckpointId()
                     : plan.getRestoreCheckpoint().getCheckpointId()),
             environment.getClock().getElapsedNanos());
+    // First, so that no query is refused that could wait.
+    serving.setRecoveringKeyGroups(plan.hasReplicatedRestore() ? progress.ownedKeyGroups : new BitSet());
+    lease.releaseAttemptsBelow(plan.getAttempt());
+    serving.stopServing();
     recordEvent("attempt_entered");
   }
 

@@ -78,8 +78,6 @@ final class AttemptRunner {
     }
     lifecycle.enterAttempt(plan, assignment);
     AttemptProgress progress = lifecycle.getProgress();
-    serving.setRecoveringKeyGroups(
-        plan.hasReplicatedRestore() ? progress.ownedKeyGroups : new BitSet());
     // Every worker's next lease waits for this, and the rest is slow on a saturated machine.
     link.sendRelease(progress);
     dataflow.startAttempt(

@@ -58,7 +58,8 @@ final class JobPreparer implements JobPreparation {
   private String error = "";
   private boolean isFinished;
   private Scheduler.Cancellable timer = () -> {};
-  private @Nullable Runnable warmUpStopper;
+  private Scheduler.Cancellable timeoutCheckTimer = () -> {};
+private @Nullable Runnable warmUpStopper;
 
   JobPreparer(
       JobRuntime job,
@@ -90,7 +91,8 @@ final class JobPreparer implements JobPreparation {
   JobRuntime finishPreparation() {
     isFinished = true;
     timer.cancel();
-    stopWarmUp();
+timeoutCheckTimer.cancel();
+stopWarmUp();
     return job;
   }
 
@@ -142,7 +144,14 @@ final class JobPreparer implements JobPreparation {
           tasks.listSourceTasks().forEach(SourceTask::stopAttempt);
           tasks.listKeyedTasks().forEach(KeyedTask::stopAttempt);
         };
+    checkTimeouts();
     awaitEvents(attempt.outputQuota(), clock.getElapsedNanos());
+  }
+
+  /** A task can run into the timeout with each record of a batch, before it answers any request. */
+  private void checkTimeouts() {
+    timeoutCheckTimer = scheduler.schedule(POLL_INTERVAL, this::checkTimeouts);
+    WarmUpCheck.findTimeout(tasks).ifPresent(failure -> complete(Optional.of(failure)));
   }
 
   private void stopWarmUp() {

@@ -1,5 +1,7 @@
 package io.keyflow.worker.dataflow;
 
+import io.keyflow.worker.task.MailboxTask;
+
 import io.keyflow.operators.call.CallTimeoutException;
 import io.keyflow.protocol.control.HeldEvent;
 import io.keyflow.protocol.control.HeldEventsRequest;
@@ -70,6 +72,19 @@ final class WarmUpCheck {
       result = addCheck(result, stage, failed -> checkStage(stage, recordCount, failed));
     }
     return result.thenApply(failure -> failure.or(() -> checkRejections(tasks, output)));
+  }
+
+  /** Describes a call that has timed out, without waiting for its task. */
+  static Optional<String> findTimeout(Tasks tasks) {
+    return Stream.concat(
+            tasks.listSourceTasks().stream().flatMap(task -> describeTimeout("Source", task.getDefinition().node().name(), task)),
+            tasks.listKeyedTasks().stream().flatMap(task -> describeTimeout("Stage", task.getDefinition().stage().name(), task)))
+        .findFirst();
+  }
+
+  private static Stream<String> describeTimeout(String kind, String name, MailboxTask task) {
+    return task.getCallGuard().findLatestTimeout().stream()
+        .map(timeout -> "%s '%s' fails for recent input: %s".formatted(kind, name, timeout.getMessage()));
   }
 
   private static CompletableFuture<Optional<String>> addCheck(

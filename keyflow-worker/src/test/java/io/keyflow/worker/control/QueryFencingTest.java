@@ -68,7 +68,21 @@ class QueryFencingTest {
   }
 
   @Test
-  void refusesTheWaitingQueriesOfASlowRecovery() {
+  void refusesNoQueryBetweenItsLastAnswerAndTheWaitOfARecoveryFromBackups() {
+    worker.startServing(1);
+    QueryBackend backend = worker.controller.getQueryBackend();
+    BackendReader reader = backend.createReader();
+    List<Boolean> answersOrWaits = new ArrayList<>();
+    worker.statusListener = () -> answersOrWaits.add(backend.isReady() || reader.isArriving(0));
+    var plan = worker.createPlan(2, 0, 0);
+    plan.getAttemptPlanBuilder().getReplicatedRestoreBuilder().setCheckpointId(1);
+
+    worker.sendFromLeader(plan);
+
+    assertThat(answersOrWaits).isNotEmpty().doesNotContain(false);
+  }
+
+  @Test void refusesTheWaitingQueriesOfASlowRecovery() {
     BackendReader reader = startRecoveryFromBackups();
     int statusChangeCount = worker.statusChangeCount;
 

@@ -73,6 +73,7 @@ final class WorkerFixture {
   final ReadResult readResult = new ReadResult();
   final WorkerController controller;
   int statusChangeCount;
+Runnable statusListener = () -> {};
   private final List<WorkerMessage> leaderMessages = new ArrayList<>();
   private @Nullable DataflowListener listener;
   private int leaderIndex;
@@ -112,7 +113,10 @@ final class WorkerFixture {
               listener = dataflowListener;
               return dataflow;
             });
-    controller.joinCluster(() -> statusChangeCount++);
+    controller.joinCluster(() -> {
+statusChangeCount++;
+statusListener.run();
+});
     runAllTasks();
     electLeader(0);
   }

@@ -46,6 +46,9 @@ public final class CheckpointChecker {
 
   private CheckpointContent latestContent = CheckpointContent.EMPTY;
   private int savepointCount;
+
+/** A deployment can remove the audit stage, or remove it and add it again. */
+private boolean hasJobChangedSinceCheckpoint;
   private ClusterMetadata committed = ClusterMetadata.getDefaultInstance();
 
   public CheckpointChecker(
@@ -134,7 +137,9 @@ public final class CheckpointChecker {
         || next.getCheckpointsCount() > committed.getCheckpointsCount()) {
       checkCompletion(MetadataQueries.getDurableCheckpoint(next), previousId);
       checkWatermarks(next.getInput().getWatermarksList());
-    }
+hasJobChangedSinceCheckpoint = false;
+}
+hasJobChangedSinceCheckpoint |= !next.getJob().equals(committed.getJob());
     if (next.getCheckpointsCount() > 0
         && MetadataQueries.getLatestSnapshotId(next)
             .isAfter(MetadataQueries.getLatestSnapshotId(committed))
@@ -250,7 +255,7 @@ public final class CheckpointChecker {
               && previous.getSourceTimeMillis() == Long.MIN_VALUE;
       events.checkInvariant(
           isInitial
-              || previous.getStage().equals(AuditStage.NAME) // Deployments remove it.
+              || (previous.getStage().equals(AuditStage.NAME) && hasJobChangedSinceCheckpoint)
               || watermarks.stream()
                   .anyMatch(
                       next ->

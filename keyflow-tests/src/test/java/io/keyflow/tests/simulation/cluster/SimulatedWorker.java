@@ -397,7 +397,7 @@ public final class SimulatedWorker {
     if (defect == throwing) {
       throw new IllegalStateException("Injected fault: " + defect);
     }
-    if (defect == hanging && defectHangs.isEmpty()) {
+    if (defect == hanging) {
       defectHangs.add(new FaultPeriod(cluster.getEvents()));
       defectHangs.getLast().activateFor(Duration.ofSeconds(30));
       defectHangs.getLast().suspendCaller();
