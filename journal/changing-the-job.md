@@ -16,6 +16,20 @@ indexes in its queries. A release therefore restarted every process and read all
 | Context class loader | One loader that delegates to the present job; set it around each step | Around each step. The JVM records the initiating loader of `Class.forName`, so a delegating one would return the first job's class for ever |
 | Early answers (R4) | Answer keys that the old job had not changed since the barrier; wait | Wait. The new job can change any key when it reads that input again, so the old job's lag says nothing about it |
 
+## The pause
+
+`keyflow bench --profile smoke --workers 2 --scan-rate 2000 --fault deploy --repeat 3`, with all processes on four cores of a shared, overloaded machine and without
+ahead-of-time caches. Each row is one run, and every answer was right.
+
+| State | `refusal_ms` of the first, second and third deployment |
+|---|---|
+| 6 MB (`--parcels 3000`) | 257, 82, 117 |
+| 367 MB (`--parcels 200000`) | 247, 120, 121 |
+
+The pause does not follow the state. The first deployment of a process takes twice as long, presumably because its path is not compiled. With three workers and 4,000 scans a
+second on the same cores, which were then saturated, it was 661, 290, 274 and 192 ms. That run still closed the old readers and exchanged the meters within the pause;
+both now wait half a second, and the gain of that alone was not measured.
+
 ## What fails a warm-up
 
 The state is empty and the input can have bad records, so a single exception proves nothing. The first rule counted the records behind a failed one, because a failed
@@ -29,3 +43,6 @@ A copy of some real key groups would also test conversions and jobs that need ea
 - A stage that was added and removed before any checkpoint was saved stayed in the plan's added stages, and stopped the holder of a backup.
 - A stage that was removed and added again got deltas on top of its former blocks. The manifests now drop the blocks of an earlier generation.
 - A worker that stopped during the takeover freed neither task's store.
+
+Tests with real processes found two more. A table that had failed its first load counted as loaded, so such a job was deployed and then stopped all input. And a function that
+blocked in every call was refused only after 95 s, because its task answered the check only after a whole batch.

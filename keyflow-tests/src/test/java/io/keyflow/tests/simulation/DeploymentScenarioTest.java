@@ -120,13 +120,18 @@ class DeploymentScenarioTest extends SimulationScenario {
     runForSeconds(1);
 
     long startNanos = events.getNowNanos();
-DeploymentStatus status = waitForOutcome(deployer.deployJob(Audit.FIRST, false, defect));
+    CompletableFuture<DeploymentStatus> deployment = deployer.deployJob(Audit.FIRST, false, defect);
+    // A call that hangs also suspends this method.
+    CompletableFuture<Long> endNanos = deployment.thenApply(_ -> events.getNowNanos());
+    DeploymentStatus status = waitForOutcome(deployment);
 
     assertThat(status.phase()).isEqualTo(DeploymentPhase.REFUSED);
     assertThat(status.message()).containsAnyOf("Injected fault", "worker.function-timeout");
-    assertThat(Duration.ofNanos(events.getNowNanos() - startNanos)).as("time until the refusal, of which one function timeout is 2 s").isLessThan(Duration.ofSeconds(3));
-assertNoRollback();
-getWorker(0).endDefectHangs();
+    assertThat(Duration.ofNanos(endNanos.join() - startNanos))
+        .as("time until the refusal: the warm-up's 2 s and one function timeout")
+        .isLessThan(Duration.ofSeconds(5));
+    assertNoRollback();
+    getWorker(0).endDefectHangs();
     deployAndRun(Audit.LAST, false);
     assertThat(getWorker(0).getLoadedJobCount()).isOne();
     driver.verifyFinalState();

@@ -80,7 +80,8 @@ final class AttemptLifecycle {
                     : plan.getRestoreCheckpoint().getCheckpointId()),
             environment.getClock().getElapsedNanos());
     // First, so that no query is refused that could wait.
-    serving.setRecoveringKeyGroups(plan.hasReplicatedRestore() ? progress.ownedKeyGroups : new BitSet());
+    serving.setRecoveringKeyGroups(
+        plan.hasReplicatedRestore() ? progress.ownedKeyGroups : new BitSet());
     lease.releaseAttemptsBelow(plan.getAttempt());
     serving.stopServing();
     recordEvent("attempt_entered");

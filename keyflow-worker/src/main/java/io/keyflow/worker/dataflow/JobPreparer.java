@@ -59,7 +59,7 @@ final class JobPreparer implements JobPreparation {
   private boolean isFinished;
   private Scheduler.Cancellable timer = () -> {};
   private Scheduler.Cancellable timeoutCheckTimer = () -> {};
-private @Nullable Runnable warmUpStopper;
+  private @Nullable Runnable warmUpStopper;
 
   JobPreparer(
       JobRuntime job,
@@ -91,8 +91,8 @@ private @Nullable Runnable warmUpStopper;
   JobRuntime finishPreparation() {
     isFinished = true;
     timer.cancel();
-timeoutCheckTimer.cancel();
-stopWarmUp();
+    timeoutCheckTimer.cancel();
+    stopWarmUp();
     return job;
   }
 

@@ -1,12 +1,11 @@
 package io.keyflow.worker.dataflow;
 
-import io.keyflow.worker.task.MailboxTask;
-
 import io.keyflow.operators.call.CallTimeoutException;
 import io.keyflow.protocol.control.HeldEvent;
 import io.keyflow.protocol.control.HeldEventsRequest;
 import io.keyflow.protocol.control.WaitCondition;
 import io.keyflow.worker.task.HeldEventHandler;
+import io.keyflow.worker.task.MailboxTask;
 import io.keyflow.worker.task.OutputQuota;
 import io.keyflow.worker.task.keyed.KeyedTask;
 import io.keyflow.worker.task.source.SourceStatus;
@@ -77,14 +76,20 @@ final class WarmUpCheck {
   /** Describes a call that has timed out, without waiting for its task. */
   static Optional<String> findTimeout(Tasks tasks) {
     return Stream.concat(
-            tasks.listSourceTasks().stream().flatMap(task -> describeTimeout("Source", task.getDefinition().node().name(), task)),
-            tasks.listKeyedTasks().stream().flatMap(task -> describeTimeout("Stage", task.getDefinition().stage().name(), task)))
+            tasks.listSourceTasks().stream()
+                .flatMap(
+                    task -> describeTimeout("Source", task.getDefinition().node().name(), task)),
+            tasks.listKeyedTasks().stream()
+                .flatMap(
+                    task -> describeTimeout("Stage", task.getDefinition().stage().name(), task)))
         .findFirst();
   }
 
   private static Stream<String> describeTimeout(String kind, String name, MailboxTask task) {
     return task.getCallGuard().findLatestTimeout().stream()
-        .map(timeout -> "%s '%s' fails for recent input: %s".formatted(kind, name, timeout.getMessage()));
+        .map(
+            timeout ->
+                "%s '%s' fails for recent input: %s".formatted(kind, name, timeout.getMessage()));
   }
 
   private static CompletableFuture<Optional<String>> addCheck(

@@ -82,7 +82,8 @@ class QueryFencingTest {
     assertThat(answersOrWaits).isNotEmpty().doesNotContain(false);
   }
 
-  @Test void refusesTheWaitingQueriesOfASlowRecovery() {
+  @Test
+  void refusesTheWaitingQueriesOfASlowRecovery() {
     BackendReader reader = startRecoveryFromBackups();
     int statusChangeCount = worker.statusChangeCount;
 

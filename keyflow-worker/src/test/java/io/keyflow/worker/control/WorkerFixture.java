@@ -73,7 +73,7 @@ final class WorkerFixture {
   final ReadResult readResult = new ReadResult();
   final WorkerController controller;
   int statusChangeCount;
-Runnable statusListener = () -> {};
+  Runnable statusListener = () -> {};
   private final List<WorkerMessage> leaderMessages = new ArrayList<>();
   private @Nullable DataflowListener listener;
   private int leaderIndex;
@@ -113,10 +113,11 @@ Runnable statusListener = () -> {};
               listener = dataflowListener;
               return dataflow;
             });
-    controller.joinCluster(() -> {
-statusChangeCount++;
-statusListener.run();
-});
+    controller.joinCluster(
+        () -> {
+          statusChangeCount++;
+          statusListener.run();
+        });
     runAllTasks();
     electLeader(0);
   }

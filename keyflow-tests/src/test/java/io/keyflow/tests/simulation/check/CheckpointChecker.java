@@ -47,8 +47,9 @@ public final class CheckpointChecker {
   private CheckpointContent latestContent = CheckpointContent.EMPTY;
   private int savepointCount;
 
-/** A deployment can remove the audit stage, or remove it and add it again. */
-private boolean hasJobChangedSinceCheckpoint;
+  /** A deployment can remove the audit stage, or remove it and add it again. */
+  private boolean hasJobChangedSinceCheckpoint;
+
   private ClusterMetadata committed = ClusterMetadata.getDefaultInstance();
 
   public CheckpointChecker(
@@ -137,9 +138,9 @@ private boolean hasJobChangedSinceCheckpoint;
         || next.getCheckpointsCount() > committed.getCheckpointsCount()) {
       checkCompletion(MetadataQueries.getDurableCheckpoint(next), previousId);
       checkWatermarks(next.getInput().getWatermarksList());
-hasJobChangedSinceCheckpoint = false;
-}
-hasJobChangedSinceCheckpoint |= !next.getJob().equals(committed.getJob());
+      hasJobChangedSinceCheckpoint = false;
+    }
+    hasJobChangedSinceCheckpoint |= !next.getJob().equals(committed.getJob());
     if (next.getCheckpointsCount() > 0
         && MetadataQueries.getLatestSnapshotId(next)
             .isAfter(MetadataQueries.getLatestSnapshotId(committed))
