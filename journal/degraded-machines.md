@@ -75,10 +75,11 @@ On an unselected fleet, every slowest worker of a recovery was on a machine that
 | Who remembers a drain | The log; the leader; the machine's workers | The workers report it. That needs no new format, and an evicted leader's successor keeps the machine out |
 | The gateway role | A topology that avoids the machine | Not built. A gateway forwards only its own machine's traffic, so without splits it carries no other key's records. In the two-hop exchange, a degraded worker relays until its drain |
 
-Three rules would have defeated it:
+Four rules would have defeated it:
 
 - The rule for symptoms that follow the data. A drained machine's key groups also go to the other noisy machines, which then seemed to have inherited its fault and waited 60 s. A fault that began before the removal is no longer inherited.
 - The allowance for warm-up. A machine without splits uses more CPU time per record, which looked like compilation. Once degraded, a machine has no such allowance.
+- More input as an explanation while the job lags. One held key makes the job lag for good, so nothing was found. A tester (a model) showed that on real processes. Held events and blocked splits are now no backlog.
 - "Most machines are late, so none is." A machine with ten times the median delay now counts.
 
 Moving splits with the ordinary planner would have given the machine further key groups in their place, so that move has its own plan.

@@ -19,6 +19,11 @@ Each machine has its own adaptive timeouts. The price is that each machine's fir
 Writing the vetoes as one rule showed a missing one. A machine that paused or froze briefly was evicted together with a lost one, and if it held that one's backups, the recovery needed the store.
 Now an eviction that needs the store waits for every suspect's own timeout. That delays a true double loss by at most one heartbeat interval, or by the longer timeout of a noisy machine.
 
+## Size
+
+The packages `health`, `attempt` and `liveness` had 5,762 lines. The table and the simpler detectors, joins and plans removed 455, and the timeouts per machine and [keeping machines out](degraded-machines.md#keeping-them-out) added 449.
+About 100 more went to `Membership`, `WorkerSession` and `HandoffController`. So the code for availability is not smaller. The largest candidate that remains is the rule for slow workers, whose five durations were tuned on fleets and cannot be simplified without one.
+
 ## Heartbeats at 1,000 workers
 
 Leases had lapsed in 62 of 240 seconds on a fleet, and the coordinators' one heartbeat thread was the suspect. One process ran that thread against synthetic workers over loopback, on 4 cores of a busy machine, three times each.
