@@ -23,6 +23,7 @@ Each bug of 0.2.0 has a file of its own, which the table omits: `bug-NNN-*.md` b
 | | [waiting-keys](waiting-keys.md) | Answering unchanged keys, the end of a replay, and one busy partition |
 | | [restart](restart.md) | Restarts and fallbacks: waiting for workers, and reads from the store |
 | Jobs | [job-api](job-api.md) | Windows, watermarks, the Kafka sink, the file source and schema evolution |
+| | [schema-history](schema-history.md) | Converting state when it is read, so that a change of the job rewrites nothing |
 | | [clocks](clocks.md) | Event time and TTL under wrong clocks |
 | | [time-in-recoveries](time-in-recoveries.md) | One rule for timers and TTL, instead of replay clocks |
 | | [codecs](codecs.md) | JSON decoding and the binary form of records |

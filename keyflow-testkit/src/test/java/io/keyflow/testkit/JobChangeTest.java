@@ -2,6 +2,7 @@ package io.keyflow.testkit;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import io.keyflow.api.Job;
 import io.keyflow.api.codec.Codec;
@@ -109,6 +110,35 @@ class JobChangeTest {
 
     assertThat(third.queryJson("history", "p"))
         .hasValue("[{\"id\":\"p\",\"facility\":\"A\"},{\"id\":\"p\",\"facility\":\"B\"}]");
+  }
+
+  @Test
+  void heldEventThatLacksARequiredFieldStaysHeldUntilThatIsOptional() {
+    record OptionalScan(String id, @Nullable String site) {}
+    KeyedFunction<ShortScan, String> failure =
+        (_, _) -> {
+          throw new IllegalStateException("failure");
+        };
+    JobHarness first =
+        startJob(
+            builder ->
+                builder
+                    .readJson("scans", ShortScan.class)
+                    .keyBy(ShortScan.class, ShortScan::id)
+                    .process("parcels", failure));
+    assertThatThrownBy(() -> first.sendRecord("scans", "{\"id\":\"p\",\"site\":\"A\"}"))
+        .isInstanceOf(KeyedFunctionException.class);
+    JobHarness second = startJob(keepHistory(Scan.class, Scan::id));
+
+    var _ = catchThrowable(() -> second.restoreCheckpoint(first.takeCheckpoint()));
+
+    assertThat(second.getHeldEvents())
+        .singleElement()
+        .satisfies(held -> assertThat(held.cause()).contains(".site", "required field"));
+    assertThat(
+            replaceJob(second, keepHistory(OptionalScan.class, OptionalScan::id))
+                .queryJson("history", "p"))
+        .hasValue("[{\"id\":\"p\"}]");
   }
 
   @Test

@@ -23,6 +23,7 @@ sealed interface ConversionPlan extends ValueConverter {
     }
     return switch (first) {
       case Copy _ -> second;
+      case Missing _ -> first;
       case Constant constant -> constant.composeWith(second);
       case ToOptional optional ->
           new ToOptional(compose(optional.content(), ((Container) second).children().getFirst()));
@@ -53,6 +54,16 @@ sealed interface ConversionPlan extends ValueConverter {
       var output = new ByteWriter();
       next.convert(new ByteReader(bytes), output);
       return new Constant(output.toByteArray());
+    }
+  }
+
+  /** Fails for a required field that an event lacks. */
+  record Missing(String path) implements ConversionPlan {
+    @Override
+    public void convert(ByteReader input, ByteWriter output) {
+      throw new IncompatibleSchemaException(
+          path,
+          "the job that stored the event lacked this required field. Make it @Nullable, or reject the event and send it again.");
     }
   }
 

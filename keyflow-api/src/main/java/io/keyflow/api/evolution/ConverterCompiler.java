@@ -10,6 +10,7 @@ import io.keyflow.api.evolution.ConversionPlan.Copy;
 import io.keyflow.api.evolution.ConversionPlan.Fields;
 import io.keyflow.api.evolution.ConversionPlan.FloatToDouble;
 import io.keyflow.api.evolution.ConversionPlan.Member;
+import io.keyflow.api.evolution.ConversionPlan.Missing;
 import io.keyflow.api.evolution.ConversionPlan.ToOptional;
 import java.util.ArrayList;
 import java.util.List;
@@ -22,14 +23,23 @@ import java.util.stream.IntStream;
  * required value may become optional.
  */
 final class ConverterCompiler {
-  private ConverterCompiler() {}
+  static final ConverterCompiler FOR_STATE = new ConverterCompiler(true);
 
-  static ConversionPlan compile(String path, Schema stored, Schema current) {
+  /** An event's source had a value for a required field, so an empty one would be wrong. */
+  static final ConverterCompiler FOR_EVENTS = new ConverterCompiler(false);
+
+  private final boolean fillsRequiredFields;
+
+  private ConverterCompiler(boolean fillsRequiredFields) {
+    this.fillsRequiredFields = fillsRequiredFields;
+  }
+
+  ConversionPlan compile(String path, Schema stored, Schema current) {
     ConversionPlan plan = compileChange(path, stored, current);
     return BinaryForms.keepsBytes(stored, current) ? new Copy(stored) : plan;
   }
 
-  private static ConversionPlan compileChange(String path, Schema stored, Schema current) {
+  private ConversionPlan compileChange(String path, Schema stored, Schema current) {
     // An optional value keeps its outer flag, so that absent does not become an explicit null.
     if (current.kind() == Kind.OPTIONAL && stored.kind() != Kind.OPTIONAL) {
       return new ToOptional(compile(path, stored, current.children().getFirst()));
@@ -100,7 +110,7 @@ final class ConverterCompiler {
             .toList());
   }
 
-  private static ConversionPlan compileUnion(String path, Schema stored, Schema current) {
+  private ConversionPlan compileUnion(String path, Schema stored, Schema current) {
     List<Member> variants = new ArrayList<>();
     for (int index = 0; index < stored.children().size(); index++) {
       String name = stored.names().get(index);
@@ -146,7 +156,7 @@ final class ConverterCompiler {
             });
   }
 
-  private static ConversionPlan compileContainer(String path, Schema stored, Schema current) {
+  private ConversionPlan compileContainer(String path, Schema stored, Schema current) {
     return new Container(
         IntStream.range(0, stored.children().size())
             .mapToObj(
@@ -154,7 +164,7 @@ final class ConverterCompiler {
             .toList());
   }
 
-  private static ConversionPlan compileRecord(String path, Schema stored, Schema current) {
+  private ConversionPlan compileRecord(String path, Schema stored, Schema current) {
     // A removed field is compiled too, because it must be possible to skip it.
     List<ConversionPlan> storedFields = new ArrayList<>();
     for (int index = 0; index < stored.names().size(); index++) {
@@ -171,6 +181,8 @@ final class ConverterCompiler {
       int storedIndex = stored.names().indexOf(current.names().get(index));
       if (storedIndex >= 0) {
         members.add(new Member(storedIndex, storedFields.get(storedIndex)));
+      } else if (!fillsRequiredFields && current.children().get(index).kind() != Kind.OPTIONAL) {
+        members.add(new Member(Fields.ADDED, new Missing(path + "." + current.names().get(index))));
       } else {
         var value = new ByteWriter();
         writeDefaultValue(

@@ -42,7 +42,8 @@ public record StateSchema(
    */
   public record Conversion(Schema from, Schema to) {
     ConversionPlan createPlan() {
-      return ConverterCompiler.compile("stored state", RenamedFields.applyRenames(from, to), to);
+      return ConverterCompiler.FOR_STATE.compile(
+          "stored state", RenamedFields.applyRenames(from, to), to);
     }
   }
 

@@ -29,17 +29,22 @@ public interface ValueConverter {
       return (input, output) -> output.writeBytes(input.readBytes(input.getRemaining()));
     }
     RenamedFields.checkNotRenamed(path, renamed, current);
-    return ConverterCompiler.compile(path, renamed, current);
+    return ConverterCompiler.FOR_STATE.compile(path, renamed, current);
   }
 
   /**
    * Like {@link #create}, for an event, which keeps its schema through any number of upgrades.
-   * Beside removed fields, it accepts added optional ones of other types.
+   * Beside removed fields, it accepts added optional ones of other types. The converter throws
+   * {@link IncompatibleSchemaException} for an event that lacks a required field.
    */
   static ValueConverter createForEvent(String path, Schema stored, Schema current) {
     Schema renamed = RenamedFields.applyRenames(stored, current);
-    return RenamedFields.addsOnlyUnrelatedOptionalFields(renamed, current)
-        ? ConverterCompiler.compile(path, renamed, current)
-        : create(path, stored, current);
+    if (renamed.equals(current)) {
+      return create(path, stored, current);
+    }
+    if (!RenamedFields.addsOnlyUnrelatedOptionalFields(renamed, current)) {
+      RenamedFields.checkNotRenamed(path, renamed, current);
+    }
+    return ConverterCompiler.FOR_EVENTS.compile(path, renamed, current);
   }
 }

@@ -40,6 +40,7 @@ import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
@@ -303,14 +304,23 @@ class RejectedRecordResubmissionTest {
 
   public record Ratio(double value) {}
 
-  public record WeightedRatio(double value, long weight) {}
+  public record WeightedRatio(double value, Optional<Long> weight) {}
+
+  public record RequiredWeightRatio(double value, long weight) {}
 
   @Test
   void resubmitsAnEventOnceWithAnInfinityAfterItsTypeHasGainedAField() throws IOException {
     rejectEvent(Codecs.of(Ratio.class), new Ratio(Double.POSITIVE_INFINITY), false);
 
     assertThat(resubmitEvents(Codecs.of(WeightedRatio.class)))
-        .containsExactly(new WeightedRatio(Double.POSITIVE_INFINITY, 0));
+        .containsExactly(new WeightedRatio(Double.POSITIVE_INFINITY, Optional.empty()));
+  }
+
+  @Test
+  void resubmitsNoEventThatLacksARequiredField() throws IOException {
+    rejectEvent(Codecs.of(Ratio.class), new Ratio(1.5), false);
+
+    assertThat(resubmitEvents(Codecs.of(RequiredWeightRatio.class))).isEmpty();
   }
 
   @Test
