@@ -32,6 +32,20 @@ The cost moves to a single loss: a promotion first applies about a second of the
 The leader does not know which copies are still at the durable checkpoint, and need not. It assigns lost key groups to their listed backups, and a worker reads from the store whatever it does not find.
 That covers a slow store, a handoff, a holder that is short of memory, and a promotion that a second loss has interrupted.
 
+## Result
+
+Three alternating runs of commits a6448d56 and 852415c8 on `dense`, on 32 otherwise idle cores, with ahead-of-time caches. All were valid. Other changes lie between the two, R4 among them.
+
+| | Before | After |
+|---|---|---|
+| Two machines, s | 2.22, 2.52, 2.15 | 1.44, 1.63; and 0.41 for two that shared no key group |
+| The restore ends after, s | 1.64-2.03 | 1.17, 1.24 |
+| One machine, s | 0.35-0.59, median 0.46 | 0.36-0.49, median 0.47 |
+| From the rollback to the promotion, ms | 5 | 5-50 |
+| Cores of all workers | 4.14, 4.37, 4.30 | 4.19, 4.38, 4.79 |
+
+The target of 1.5 s is met in one run of two. The 50 ms were the deferred blocks, which the holder applied only when the tasks asked for the copies. It now starts with the attempt, during the rollback; that was not timed.
+
 ## An idle job's manifest
 
 An idle job writes no entry, but still one manifest every `checkpoint.interval`. Omitting it was considered and rejected. It saves the job's time, which a TTL needs after a restart, and it is followed by the check of the store's owner.

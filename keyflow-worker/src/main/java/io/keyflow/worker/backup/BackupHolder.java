@@ -124,6 +124,11 @@ final class BackupHolder {
     }
   }
 
+  /** Applies the deferred blocks of lost owners while the tasks still roll back. */
+  void preparePromotions(Set<Long> members) {
+    restored.prepareCopiesOfLostOwners(members);
+  }
+
   /** A lost machine does not close its connections. */
   void retainOwners(Set<Long> owners) {
     for (OwnerConnection connection : List.copyOf(connectionsByOwner.values())) {

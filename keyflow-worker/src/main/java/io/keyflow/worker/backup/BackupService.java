@@ -137,6 +137,7 @@ public final class BackupService implements Backups {
           logParts.retainSenders(memberIncarnations);
           sender.setJob(stages, addedStageIndexes);
           sender.startAttempt(attempt, checkpointId, continuedBackups);
+          holder.preparePromotions(memberIncarnations);
         });
   }
 

@@ -2,6 +2,7 @@ package io.keyflow.worker.backup;
 
 import static java.util.Objects.requireNonNull;
 
+import java.util.Set;
 import io.keyflow.protocol.id.CheckpointId;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -73,6 +74,15 @@ final class RestoredCopies {
       outputs.addAll(requireNonNull(outputsByOrigin.get(origin)));
     }
     return Optional.of(outputs);
+  }
+
+  /** Prepares the copies of all owners outside {@code members}, which a promotion will ask for. */
+  void prepareCopiesOfLostOwners(Set<Long> members) {
+    for (BackupSession session : List.copyOf(sessions)) {
+      if (!members.contains(session.getOwner())) {
+        restoreSession(session);
+      }
+    }
   }
 
   void returnCopies(PromotedCopies unused) {
