@@ -143,18 +143,27 @@ public final class FailureDetector {
     boolean hasChanged = false;
     int workerCount = workers.size();
     timeoutsByMachine.values().forEach(timeouts -> timeouts.updateTimeouts(startNanos));
+    Map<DetectionTimeouts, WorkerLiveness> lostByMachine = new HashMap<>();
     for (Iterator<WorkerLiveness> iterator = workers.values().iterator(); iterator.hasNext(); ) {
       WorkerLiveness liveness = iterator.next();
       hasChanged |= liveness.readHeartbeat();
       if (stallNanos >= MIN_STALL_NANOS) {
         liveness.discountStall(stallNanos, startNanos);
       }
-      hasChanged |= liveness.updateState(startNanos);
+      if (liveness.updateState(startNanos)) {
+        hasChanged = true;
+        if (liveness.getState() == LivenessState.MACHINE_LOST) {
+          lostByMachine.put(liveness.getTimeouts(), liveness);
+        }
+      }
       if (liveness.expireIfDue(startNanos)) {
         iterator.remove();
       } else {
         nextNanos = Math.min(nextNanos, liveness.getNextUpdateNanos(startNanos));
       }
+    }
+    if (!lostByMachine.isEmpty()) {
+      suspectNeighbors(lostByMachine, startNanos);
     }
     if (workers.size() < workerCount) {
       timeoutsByMachine
@@ -165,6 +174,16 @@ public final class FailureDetector {
     requestUpdateAt(Math.max(nextNanos, startNanos + MIN_UPDATE_INTERVAL_NANOS));
     if (hasChanged) {
       stateListener.run();
+    }
+  }
+
+  private void suspectNeighbors(
+      Map<DetectionTimeouts, WorkerLiveness> lostByMachine, long nowNanos) {
+    for (WorkerLiveness liveness : workers.values()) {
+      WorkerLiveness lost = lostByMachine.get(liveness.getTimeouts());
+      if (lost != null) {
+        liveness.recordLostNeighbor(lost, nowNanos);
+      }
     }
   }
 

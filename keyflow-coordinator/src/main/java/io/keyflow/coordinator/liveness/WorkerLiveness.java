@@ -32,15 +32,18 @@ public final class WorkerLiveness {
   private LivenessState state = LivenessState.RESPONSIVE;
   private @Nullable ProbeSeries probes;
   private Supplier<HeartbeatSession.Receipt> heartbeatSource = () -> HeartbeatSession.Receipt.NONE;
+  private long lastMessageNanos;
   private long silenceStartNanos;
   private long stateChangeNanos;
   private long heartbeatSequence;
   private boolean isExpired;
   private boolean isDisconnected;
   private boolean hasAcceptedProbe;
+  private boolean hasLostNeighbor;
 
   WorkerLiveness(DetectionTimeouts timeouts, long nowNanos) {
     this.timeouts = timeouts;
+    this.lastMessageNanos = nowNanos;
     this.silenceStartNanos = nowNanos;
     this.stateChangeNanos = nowNanos;
   }
@@ -122,6 +125,8 @@ public final class WorkerLiveness {
       recordGap(probes, nowNanos);
     }
     discardProbes();
+    hasLostNeighbor = false;
+    lastMessageNanos = nowNanos;
     silenceStartNanos = nowNanos;
     isDisconnected = false;
     hasAcceptedProbe = false;
@@ -154,6 +159,27 @@ public final class WorkerLiveness {
     }
     // A timeout that has grown since does not revive the worker.
     return (computed.isFailed() || !state.isFailed()) && changeState(computed, nowNanos);
+  }
+
+  /**
+   * Suspects this worker if nothing shows that it was reachable after the first probe of {@code
+   * lost}, a worker on its machine. Its own probes may be late, lack a tested route or have been
+   * accepted just before the loss, and it would then cost another attempt.
+   */
+  void recordLostNeighbor(WorkerLiveness lost, long nowNanos) {
+    if (state != LivenessState.RESPONSIVE || lost.probes == null) {
+      return;
+    }
+    boolean isAccepted = probes != null && probes.isAccepted();
+    long reachedNanos = probes != null && isAccepted ? probes.getLastSendNanos() : lastMessageNanos;
+    if (reachedNanos < lost.probes.getStartNanos()) {
+      if (isAccepted) {
+        discardProbes();
+      }
+      hasAcceptedProbe = false;
+      hasLostNeighbor = true;
+      changeState(LivenessState.SUSPECTED, nowNanos);
+    }
   }
 
   /** Returns when {@link #updateState} has work next, or {@code Long.MAX_VALUE}. */
@@ -225,6 +251,7 @@ public final class WorkerLiveness {
     }
     return isDisconnected
             || unansweredCount > 0
+            || (hasLostNeighbor && !hasAcceptedProbe)
             || silenceNanos >= timeouts.getSuspicionTimeoutNanos()
         ? LivenessState.SUSPECTED
         : LivenessState.RESPONSIVE;

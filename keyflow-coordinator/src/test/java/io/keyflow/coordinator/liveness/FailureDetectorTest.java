@@ -150,6 +150,44 @@ public class FailureDetectorTest {
     assertThat(getState()).isEqualTo(LivenessState.RESPONSIVE);
   }
 
+  /** The others have no tested route, so they cannot be probed. */
+  @Test
+  void suspectsTheWorkersThatFellSilentTogetherWithALostOneOnTheirMachine() {
+    WorkerDescriptor silent = WORKER.toBuilder().setIncarnation(2).build();
+    WorkerDescriptor later = WORKER.toBuilder().setIncarnation(3).build();
+    WorkerDescriptor elsewhere = WORKER.toBuilder().setIncarnation(4).setMachine("other").build();
+    sendHeartbeats();
+    worker.loseMachine();
+    recordHeartbeat(silent, 1);
+    recordHeartbeat(elsewhere, 1);
+    events.runFor(ofMillis(200));
+    recordHeartbeat(later, 1);
+
+    waitForState(LivenessState.MACHINE_LOST);
+    events.runFor(ofMillis(60));
+
+    assertThat(detector.trackWorker(silent).getState()).isEqualTo(LivenessState.SUSPECTED);
+    assertThat(detector.trackWorker(later).getState()).isEqualTo(LivenessState.RESPONSIVE);
+    assertThat(detector.trackWorker(elsewhere).getState()).isEqualTo(LivenessState.RESPONSIVE);
+  }
+
+  @Test
+  void suspectsAWorkerThatAcceptedAProbeJustBeforeItsMachineWasLost() {
+    WorkerDescriptor paused = WORKER.toBuilder().setIncarnation(2).build();
+    sendHeartbeats();
+    for (int count = 1; count <= 10; count++) {
+      recordHeartbeat(paused, count);
+      sendHeartbeatsFor(RENEWAL_INTERVAL);
+    }
+    sendHeartbeatsFor(ofMillis(100));
+    worker.loseMachine();
+
+    waitForState(LivenessState.MACHINE_LOST);
+
+    assertThat(detector.trackWorker(paused).getState()).isEqualTo(LivenessState.SUSPECTED);
+    assertThat(detector.trackWorker(paused).isPaused()).isFalse();
+  }
+
   @Test
   void needsSeveralLostProbesEvenIfItsStallOutlastsTheProbeTimeout() {
     sendHeartbeats();

@@ -2,7 +2,6 @@ package io.keyflow.worker.backup;
 
 import static java.util.Objects.requireNonNull;
 
-import java.util.Set;
 import io.keyflow.protocol.id.CheckpointId;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -11,6 +10,7 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 
 /**
  * The copies and the output that a holder has of the checkpoint that its attempt restores. The
