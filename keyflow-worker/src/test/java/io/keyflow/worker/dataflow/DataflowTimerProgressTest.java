@@ -11,6 +11,7 @@ import io.keyflow.api.function.KeyedFunction;
 import io.keyflow.api.time.TimeDomain;
 import io.keyflow.worker.dataflow.CountingJob.Event;
 import io.keyflow.worker.memory.MemoryLimits;
+import java.time.Duration;
 import java.util.Map;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -62,6 +63,24 @@ class DataflowTimerProgressTest {
 
     assertThat(cluster.sumCounts(0)).isGreaterThanOrEqualTo(TestCluster.KEYS.size() - 1);
     assertThat(cluster.members).allMatch(worker -> worker.snapshots.containsKey(checkpointId));
+  }
+
+  /** T1. A correction of the cluster time is no progress of the input. */
+  @Test
+  void firesNoTimerWhenTheClusterTimeAdvancesOverAStalledSplit() {
+    cluster.startJob(DataflowTimerProgressTest::defineTimedJob, 1, Map.of());
+    appendEvent(KEY, "", cluster.events.getWallMillis() + 2000);
+    cluster.waitUntil(() -> cluster.readCount(0, KEY) == 1);
+    cluster.source.stallSplit(0);
+    cluster.advanceMillis(5000);
+    assertThat(cluster.readCount(0, KEY)).isOne();
+
+    cluster.workers.getFirst().environment.getClock().setWallOffset(Duration.ofSeconds(3));
+    cluster.advanceMillis(2000);
+
+    assertThat(cluster.readCount(0, KEY)).isOne();
+    cluster.source.resumeSplit(0);
+    cluster.waitUntil(() -> cluster.readCount(0, KEY) == 0);
   }
 
   @Test

@@ -64,6 +64,8 @@ final class CatchUpTracker {
   private final SplitStalls stalls;
   private long lagRecordCount;
   private long lagRecordCountNanos;
+  private long dueNanos = Progress.UNKNOWN_TIME;
+  private long dueMillis;
 
   /** {@code positions} are the restored positions of {@code states}, in the same order. */
   CatchUpTracker(
@@ -215,12 +217,19 @@ final class CatchUpTracker {
     }
   }
 
-  /** Returns the task's {@link Progress#dueMillis}. */
+  /**
+   * Returns the task's {@link Progress#dueMillis}. It rises only with the input, although the drift
+   * between the clocks changes the cluster time of an old monotonic time (T1).
+   */
   long computeDueMillis() {
     long timeNanos = stalls.computeReadUpToNanos(clock.getElapsedNanos());
-    return timeNanos == Progress.UNKNOWN_TIME || timeNanos == Progress.NO_INPUT
-        ? timeNanos
-        : clock.convertToClusterMillis(timeNanos);
+    if (timeNanos == Progress.UNKNOWN_TIME || timeNanos == Progress.NO_INPUT) {
+      return timeNanos;
+    }
+    long timeMillis = clock.convertToClusterMillis(timeNanos);
+    dueMillis = timeNanos == dueNanos ? Math.min(dueMillis, timeMillis) : timeMillis;
+    dueNanos = timeNanos;
+    return dueMillis;
   }
 
   SourceLag measureLag() {
