@@ -42,6 +42,7 @@ import org.jspecify.annotations.Nullable;
  * <p>Thread ownership: the control thread.
  */
 final class JobPreparer implements JobPreparation {
+  private static final Duration FAILURE_CHECK_INTERVAL = Duration.ofMillis(100);
   private static final Duration POLL_INTERVAL = Duration.ofMillis(20);
 
   /** Above the invocation counts at which the JVM optimizes a method. */
@@ -58,7 +59,7 @@ final class JobPreparer implements JobPreparation {
   private String error = "";
   private boolean isFinished;
   private Scheduler.Cancellable timer = () -> {};
-  private Scheduler.Cancellable timeoutCheckTimer = () -> {};
+  private Scheduler.Cancellable failureCheckTimer = () -> {};
   private @Nullable Runnable warmUpStopper;
 
   JobPreparer(
@@ -91,7 +92,7 @@ final class JobPreparer implements JobPreparation {
   JobRuntime finishPreparation() {
     isFinished = true;
     timer.cancel();
-    timeoutCheckTimer.cancel();
+    failureCheckTimer.cancel();
     stopWarmUp();
     return job;
   }
@@ -144,14 +145,14 @@ final class JobPreparer implements JobPreparation {
           tasks.listSourceTasks().forEach(SourceTask::stopAttempt);
           tasks.listKeyedTasks().forEach(KeyedTask::stopAttempt);
         };
-    checkTimeouts();
+    checkEarlyFailure();
     awaitEvents(attempt.outputQuota(), clock.getElapsedNanos());
   }
 
   /** A task can run into the timeout with each record of a batch, before it answers any request. */
-  private void checkTimeouts() {
-    timeoutCheckTimer = scheduler.schedule(POLL_INTERVAL, this::checkTimeouts);
-    WarmUpCheck.findTimeout(tasks).ifPresent(failure -> complete(Optional.of(failure)));
+  private void checkEarlyFailure() {
+    failureCheckTimer = scheduler.schedule(FAILURE_CHECK_INTERVAL, this::checkEarlyFailure);
+    WarmUpCheck.findEarlyFailure(tasks).ifPresent(failure -> complete(Optional.of(failure)));
   }
 
   private void stopWarmUp() {

@@ -18,8 +18,9 @@ import java.util.stream.Stream;
 
 /**
  * Decides whether the failures of a warm-up are those of the job or of some events (J2). The state
- * is empty and the input can have bad records, so a job fails only if a call hangs, a class cannot
- * be linked, a source cannot be read, or a source or a stage fails for nearly all of its input.
+ * is empty and the input can have bad records, so a job fails only if a call hangs, the heap is
+ * exhausted, a class cannot be linked, a source cannot be read, or a source or a stage fails for
+ * nearly all of its input.
  */
 final class WarmUpCheck {
   /** Fewer keys or records can all be bad input. */
@@ -31,7 +32,7 @@ final class WarmUpCheck {
   private static final double MAX_FAILED_RECORD_SHARE = 0.9;
 
   /** A held event has its cause as text. */
-  private static final List<String> LINKAGE_ERROR_NAMES =
+  private static final List<String> FATAL_ERROR_NAMES =
       Stream.of(
               AbstractMethodError.class,
               ExceptionInInitializerError.class,
@@ -41,6 +42,7 @@ final class WarmUpCheck {
               NoClassDefFoundError.class,
               NoSuchFieldError.class,
               NoSuchMethodError.class,
+              OutOfMemoryError.class,
               UnsatisfiedLinkError.class,
               UnsupportedClassVersionError.class,
               VerifyError.class)
@@ -73,8 +75,22 @@ final class WarmUpCheck {
     return result.thenApply(failure -> failure.or(() -> checkRejections(tasks, output)));
   }
 
-  /** Describes a call that has timed out, without waiting for its task. */
-  static Optional<String> findTimeout(Tasks tasks) {
+  /**
+   * Describes a timeout or a fatal error so far, without waiting for a task. Each further {@link
+   * OutOfMemoryError} would stop the running job for a full collection.
+   */
+  static Optional<String> findEarlyFailure(Tasks tasks) {
+    for (KeyedTask<?> task : tasks.listKeyedTasks()) {
+      task.refreshStatistics();
+      Optional<String> failure =
+          describeFailure(
+              "Stage '%s'".formatted(task.getDefinition().stage().name()),
+              List.of(task.getStatistics().getHeldSummary().example()),
+              false);
+      if (failure.isPresent()) {
+        return failure;
+      }
+    }
     return Stream.concat(
             tasks.listSourceTasks().stream()
                 .flatMap(
@@ -162,7 +178,7 @@ final class WarmUpCheck {
             cause ->
                 failsForItsInput
                     || cause.contains(CallTimeoutException.DESCRIPTION)
-                    || LINKAGE_ERROR_NAMES.stream().anyMatch(cause::contains))
+                    || FATAL_ERROR_NAMES.stream().anyMatch(cause::contains))
         .findFirst()
         .map(cause -> "%s fails for recent input: %s".formatted(subject, cause));
   }
