@@ -30,6 +30,9 @@ The pause does not follow the state. The first deployment of a process takes twi
 second on the same cores, which were then saturated, it was 661, 290, 274 and 192 ms. That run still closed the old readers and exchanged the meters within the pause;
 both now wait half a second, and the gain of that alone was not measured.
 
+On a quiet machine, with the `dense` profile (5.5 GB) and ahead-of-time caches, the longest wait of a query in the first deployment of each of three clusters was 241, 284 and
+182 ms at 7da9a2b3. It was 208, 500 and 164 ms at 852415c8, which lacks that delay and several changes of the replay. The rollback ended 95 to 129 ms after the attempt's commit.
+
 ## What fails a warm-up
 
 The state is empty and the input can have bad records, so a single exception proves nothing. The first rule counted the records behind a failed one, because a failed
@@ -46,3 +49,5 @@ A copy of some real key groups would also test conversions and jobs that need ea
 
 Tests with real processes found two more. A table that had failed its first load counted as loaded, so such a job was deployed and then stopped all input. And a function that
 blocked in every call was refused only after 95 s, because its task answered the check only after a whole batch.
+
+A candidate that exhausted the heap in every call was refused, but in one run on an overloaded machine the running job had a recovery meanwhile, probably because of the full collections. The warm-up now ends at the first such error.
