@@ -38,3 +38,7 @@ A release of a job stopped all answers for 15-44 s: a savepoint, a restart of ev
 | Third | 1.1 s | 71 ms | 123 ms |
 
 The checker found no violation. These runs precede the trial in a child process, which adds its start-up to the first column.
+
+On a quiet machine with the dense profile (5.5 GB of state), the longest query wait in the first deployment of each cluster was 208, 500 and 164 ms at 852415c8, and 241, 284 and 182 ms at 7da9a2b3. The command took 1.5-2.5 s.
+
+An added source with a backlog of 800,000 records refused the keys of an unchanged stage for 1.23 s. That is R2's wait for a small lag, which does not tell added splits from others.

@@ -31,6 +31,7 @@ public final class RegistryBackend implements QueryBackend {
   private boolean wasCurrent;
   private volatile @Nullable AttemptLocations locations;
   private volatile String clusterId = "";
+  private volatile List<String> latestViewNames = List.of();
   private volatile long validUntilNanos;
 
   /** The table stays current for {@code validity} without a leader, which covers a failover. */
@@ -105,6 +106,10 @@ public final class RegistryBackend implements QueryBackend {
 
   @Override
   public List<String> getViewNames() {
-    return viewNames.get();
+    List<String> names = viewNames.get();
+    if (!names.equals(latestViewNames)) {
+      latestViewNames = names;
+    }
+    return latestViewNames;
   }
 }

@@ -153,6 +153,15 @@ final class DeploymentPlan {
     describeEntries("source", indexSources(previous), indexSources(next), true);
     describeEntries("sink", indexSinks(previous), indexSinks(next), true);
     describeEntries("view", indexViews(previous), indexViews(next), false);
+    Optional<String> previousDefault = previous.graph().getViewNames().stream().findFirst();
+    Optional<String> nextDefault = next.graph().getViewNames().stream().findFirst();
+    if (previousDefault.isPresent()
+        && nextDefault.isPresent()
+        && !previousDefault.equals(nextDefault)) {
+      changes.add(
+          "changed default view: queries without a view name read %s instead of %s"
+              .formatted(nextDefault.get(), previousDefault.get()));
+    }
   }
 
   private void describeEntries(

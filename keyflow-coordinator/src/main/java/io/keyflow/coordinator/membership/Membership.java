@@ -91,9 +91,18 @@ public final class Membership implements LeaderComponent {
     return members;
   }
 
-  /** Returns whether the attempt has no member, or the processes of all have ended. */
+  /** Returns whether the attempt has no member, or all have ended or are due for an eviction. */
   public boolean isJobStopped() {
-    return members.stream().allMatch(member -> member.getTerminationEvidence().isPresent());
+    return members.stream()
+        .allMatch(
+            member ->
+                member.getTerminationEvidence().isPresent()
+                    || (member.isSuspected()
+                        && context
+                            .getLoop()
+                            .hasElapsed(
+                                member.getSilenceStartNanos(),
+                                context.getConfig().recovery().majorityEvictionTimeout())));
   }
 
   /** Returns the job's state as a fraction of the capacity of {@code workers} (L6). */

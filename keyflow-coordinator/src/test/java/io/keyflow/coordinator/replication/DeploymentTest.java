@@ -238,6 +238,16 @@ class DeploymentTest {
   }
 
   @Test
+  void replacesAJobWhoseMembersAreAllLost() {
+    cluster.workers.forEach(worker -> worker.process.loseMachine());
+
+    String id = startDeployment(Map.of(), Set.of());
+    cluster.waitUntil(() -> getStatus(id).phase() == DeploymentPhase.STARTING);
+
+    assertThat(cluster.getMetadata().getAttempt().getAssignment().getWorkersList()).isEmpty();
+  }
+
+  @Test
   void replacesAStoppedJobThatNoWorkerCanLoad() {
     var _ = deployJob(Map.of());
     waitForResult(cluster.coordinator.suspendJob()).close();

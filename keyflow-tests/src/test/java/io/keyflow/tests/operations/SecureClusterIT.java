@@ -179,6 +179,10 @@ class SecureClusterIT {
           .hasMessageContaining("token");
       assertThatThrownBy(() -> reader.postJson("/v1/workers/worker-0/drain", Map.of()))
           .hasMessageContaining("HTTP 403");
+      for (String path : List.of("/v1/deployments", "/v1/deployments/a/jar")) {
+        assertThatThrownBy(() -> reader.postJson(path, Map.of("id", "a")))
+            .hasMessageContaining("HTTP 403");
+      }
       assertThatThrownBy(() -> reader.getJson("/v1/rejected/records"))
           .hasMessageContaining("HTTP 403");
     }
