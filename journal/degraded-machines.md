@@ -71,7 +71,7 @@ On an unselected fleet, every slowest worker of a recovery was on a machine that
 |---|---|---|
 | When a machine returns | After a doubling quarantine, as before; never; after a healthy period while idle; after one under load | Under load. An idle virtual machine gets its few cycles promptly, so idleness proves nothing |
 | Which load | The standby's warm-up; a spin loop | The loop, with a member's mean CPU time. The warm-up reads Kafka and runs at full speed, so several workers of a healthy machine could fail it |
-| How many are drained | A tenth; by capacity | Up to a minority, while the rest use 70% of memory and CPU time. One returns at 85%, so the two rules do not alternate |
+| How many are drained | A tenth; by capacity | Up to a minority, while the rest use 70% of memory and CPU time. One returns at 85%, so the two rules do not alternate. In a backlog 70% suffice, and dips only delay it: one seed needed 47 s for an unbroken 15 s |
 | Who remembers a drain | The log; the leader; the machine's workers | The workers report it. That needs no new format, and an evicted leader's successor keeps the machine out |
 | The gateway role | A topology that avoids the machine | Not built. A gateway forwards only its own machine's traffic, so without splits it carries no other key's records. In the two-hop exchange, a degraded worker relays until its drain |
 

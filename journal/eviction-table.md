@@ -50,4 +50,5 @@ Four joins in succession had been cancelled, because any suspect cancelled one, 
 | A new worker could not answer | The warm-up had a fixed duration, but compilation follows calls | It continues until 10,000 queries have run | No key waits for over 1 s; before, 12 s |
 | Expired reads delayed all later ones | A worker answers in order | After an expiry, the client sends 32 reads at a time, the newest first, and raises that with each timely answer | Over half of the fifth second's reads are answered; before, none |
 
-None of the three was repeated on real saturated cores. There, the JVMs' start and the election took 36 of a restart's 52 s, and [an earlier form](bug-112-chaos-limits.md) of the client's change only halved the timeouts.
+A tester (a model) repeated two on 4 saturated cores. Two cold joins refused keys for 0.5 and 0.4 s. In four cold starts of workers and clients together, the first 3 s of reads still took 1 to 4.2 s, as did those of a plain RESP client, so that is compilation and not the client's queue.
+The restart was not repeated. Its JVMs' start and its election had taken 36 of 52 s.

@@ -73,7 +73,9 @@ final class DegradedMachines {
   private final Set<String> knownNames = new HashSet<>();
   private long checkedEpoch;
   private long lastCheckNanos;
-  private long lastSpareCpuNanos;
+
+  /** The checks that found too little CPU time, less those since that did not. */
+  private int cpuShortageCount;
 
   DegradedMachines(
       LeaderContext context,
@@ -85,7 +87,6 @@ final class DegradedMachines {
     this.detector = detector;
     this.quarantine = quarantine;
     this.quarantineDuration = context.getConfig().recovery().quarantineDuration();
-    this.lastSpareCpuNanos = context.getNowNanos();
   }
 
   /** Returns whether the workers of this machine must not join. */
@@ -222,12 +223,13 @@ final class DegradedMachines {
     List<Machine> drained = listDrainedMachines();
     boolean canReadmit =
         !drained.isEmpty() && drained.stream().noneMatch(machine -> machine.isNeeded);
-    if (!canReadmit || computeCpuUsage(owners) <= MAX_USAGE) {
-      lastSpareCpuNanos = context.getNowNanos();
-    }
+    // In a backlog, the busiest worker's backpressure idles the others.
+    double maxCpuUsage = membership.hasBacklog() ? MAX_USAGE_AFTER_DRAIN : MAX_USAGE;
+    int change = computeCpuUsage(owners) > maxCpuUsage ? 1 : -1;
+    cpuShortageCount = canReadmit ? Math.max(0, cpuShortageCount + change) : 0;
     boolean lacksCapacity =
         computeMemoryUsage(owners) > MAX_USAGE
-            || context.getLoop().hasElapsed(lastSpareCpuNanos, quarantineDuration.dividedBy(4));
+            || cpuShortageCount > quarantineDuration.dividedBy(CHECK_INTERVAL) / 4;
     if (canReadmit && (lacksCapacity || WorkerSession.countMachines(owners) <= drained.size())) {
       Machine best =
           Collections.min(drained, Comparator.comparingLong(machine -> machine.lastLateNanos));
