@@ -69,6 +69,18 @@ Full `dense` with caches on a quiet machine, three alternating runs of two losse
 R4 alone gains nothing here, because a quarter of the keys are promoted. With 500,000 parcels, where nearly every queried key has changed, its first version was slower:
 0.51-0.87 s against 0.52-0.64 s, in runs whose generator was late.
 
+The four changes of the first table were timed only together, among other commits, in the same way with nine losses each:
+
+| | 852415c8 | With them (7da9a2b3) |
+|---|---|---|
+| Recovery time, s | 0.38, 0.58, 0.41, 0.41, 0.50, 0.54, 0.35, 0.43, 0.47; median 0.43 | 0.46, 0.45, 0.37, 0.42, 0.43, 0.42, 0.38, 0.54, 0.39; median 0.42 |
+| Medians: all serve after; rollback after the commit | 509 ms; 56 ms | 483 ms; 36 ms |
+| Median of the queries not good | 6,500 | 5,600 |
+| Workers' cores in the steady state | 4.39, 4.58, 4.08 | 4.72, 4.65, 4.37 |
+
+The ranges overlap, and **the target of 0.40 s is missed**. The estimate had been a gain of 70 ms. The higher steady load is not explained: none of the four changes runs there.
+Not tried: large workers without uncommon traps, and taking the backups' copies during the rollback instead of after it.
+
 ## One busy partition
 
 On the fleet, a partition in a burst lagged by 1.6-2.2 s. The first guess was its decoder. But one thread of a small worker read 155,000 scans/s with a quarter of a core, on a shared machine.
