@@ -15,6 +15,7 @@ import io.keyflow.routing.KeyGroups;
 import io.keyflow.routing.LocationTable;
 import io.keyflow.routing.NodeStatus;
 import io.keyflow.routing.WorkerLocation;
+import io.keyflow.testsupport.ExpectedFailure;
 import io.keyflow.testsupport.runtime.EventQueue;
 import java.time.Duration;
 import java.util.List;
@@ -44,6 +45,21 @@ class ColdWorkerTest implements QueryTransport, QueryListener {
     sendQueries(router, 200);
 
     assertThat(answerCount).as("answers in the fifth second").isGreaterThan(100);
+  }
+
+  /** A starting job's workers report that they are ready before their query path is compiled. */
+  @Test
+  @ExpectedFailure(bug = "112", message = "answers to the first queries")
+  void getsEveryAnswerFromAWorkerThatHasJustStarted() {
+    var router =
+        new QueryRouter(
+            List.of(WORKER),
+            new RouterEnvironment(this, this::scheduleTimer, new SplittableRandom(1)));
+
+    sendQueries(router, 400);
+    events.runFor(Duration.ofSeconds(2));
+
+    assertThat(answerCount).as("answers to the first queries").isEqualTo(400);
   }
 
   @Override
