@@ -43,7 +43,7 @@ final class LeasedStateReader implements BackendReader {
 
   private final ServingState serving;
   private final ServedJob job;
-  private final Thread thread = Thread.currentThread();
+  
   private volatile @Nullable JobRoutes routes;
   private @Nullable List<String> selectedViewNames;
   private OptionalInt sizeLimitBytes = OptionalInt.empty();
@@ -132,7 +132,7 @@ final class LeasedStateReader implements BackendReader {
   /** Any thread may call this. */
   void releaseJob() {
     routes = null;
-    thread.setContextClassLoader(ClassLoader.getSystemClassLoader());
+    
   }
 
   private @Nullable ViewRoute findRoute(int viewIndex) {
@@ -151,7 +151,7 @@ final class LeasedStateReader implements BackendReader {
     if (present == null || present.views != views) {
       present = createRoutes(views);
       routes = present;
-      thread.setContextClassLoader(views.stages().getCode().classLoader());
+      
     }
     return present;
   }
@@ -181,6 +181,18 @@ final class LeasedStateReader implements BackendReader {
     return serving.isStillServing(ownership.attempt(), keyGroup) && job.getViews() == route.views;
   }
 
+  /** A thread that this one starts later must not inherit the job's class loader, and so keep it. */
+  private static ViewReader.Result readView(ViewRoute route, ViewReader reader, int keyGroup, byte[] key, int keyLength, long cursor) {
+    Thread thread = Thread.currentThread();
+    ClassLoader previous = thread.getContextClassLoader();
+    thread.setContextClassLoader(route.views.stages().getCode().classLoader());
+    try {
+      return reader.readPage(route.indexInStage, keyGroup, key, keyLength, cursor);
+    } finally {
+      thread.setContextClassLoader(previous);
+    }
+  }
+
   private boolean readIfOwner(
       ViewRoute route, int keyGroup, byte[] key, int keyLength, long cursor, ReadResult result) {
     Ownership ownership = serving.getOwnership();
@@ -198,7 +210,7 @@ final class LeasedStateReader implements BackendReader {
             : getUnchangedReadUpToNanos(route, keyGroup);
     ViewReader.Result outcome;
     try {
-      outcome = reader.readPage(route.indexInStage, keyGroup, key, keyLength, cursor);
+      outcome = readView(route, reader, keyGroup, key, keyLength, cursor);
     } catch (OutOfMemoryError e) {
       HeapExhaustion.haltIfPermanent(e);
       throw e;

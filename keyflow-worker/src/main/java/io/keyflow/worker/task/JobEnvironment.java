@@ -110,7 +110,15 @@ public final class JobEnvironment implements NodeEnvironment {
 
   @Override
   public void superviseSharedThread() {
-    node.superviseSharedThread();
+    // A replacement of that thread outlives the job, and must not inherit its class loader.
+    Thread thread = Thread.currentThread();
+    ClassLoader previous = thread.getContextClassLoader();
+    thread.setContextClassLoader(ClassLoader.getSystemClassLoader());
+    try {
+      node.superviseSharedThread();
+    } finally {
+      thread.setContextClassLoader(previous);
+    }
   }
 
   @Override

@@ -1,5 +1,8 @@
 package io.keyflow.worker.control;
 
+import java.util.Map;
+import io.keyflow.worker.task.WorkerJob;
+
 import static io.keyflow.worker.control.WorkerFixture.LEASE;
 import static io.keyflow.worker.control.WorkerFixture.createGrant;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -82,8 +85,23 @@ class QueryFencingTest {
     assertThat(answersOrWaits).isNotEmpty().doesNotContain(false);
   }
 
+  /** A thread that a query thread starts inherits its context class loader. */
   @Test
-  void refusesTheWaitingQueriesOfASlowRecovery() {
+  void hasTheJobsContextClassLoaderOnlyInsideAView() {
+    ClassLoader nodeLoader = Thread.currentThread().getContextClassLoader();
+    ClassLoader jobLoader = new ClassLoader() {};
+    worker.dataflow.code = new WorkerJob(worker.dataflow.code.graph(), "fingerprint", Map.of(), jobLoader, () -> {});
+    List<ClassLoader> viewLoaders = new ArrayList<>();
+    worker.dataflow.duringRead = () -> viewLoaders.add(Thread.currentThread().getContextClassLoader());
+    worker.startServing(1);
+
+    assertThat(worker.answersQuery(0)).isTrue();
+
+    assertThat(viewLoaders).containsOnly(jobLoader);
+    assertThat(Thread.currentThread().getContextClassLoader()).isSameAs(nodeLoader);
+  }
+
+  @Test void refusesTheWaitingQueriesOfASlowRecovery() {
     BackendReader reader = startRecoveryFromBackups();
     int statusChangeCount = worker.statusChangeCount;
 
