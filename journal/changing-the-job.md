@@ -50,4 +50,7 @@ A copy of some real key groups would also test conversions and jobs that need ea
 Tests with real processes found two more. A table that had failed its first load counted as loaded, so such a job was deployed and then stopped all input. And a function that
 blocked in every call was refused only after 95 s, because its task answered the check only after a whole batch.
 
-A candidate that exhausted the heap in every call was refused, but in one run on an overloaded machine the running job had a recovery meanwhile, probably because of the full collections. The warm-up now ends at the first such error.
+A candidate that exhausted the heap in every call was refused, but in one run on an overloaded machine the running job had a recovery meanwhile, probably because of the full collections. The warm-up now ends at the first such error that it sees, but a second run still had the recovery.
+
+One run of `DeploymentLeakIT` on an overloaded machine kept one class loader, but no graph and no task. Query threads then had the job's loader as their context loader all
+the time, and a thread that one of them starts inherits it. That explains the result, but no heap dump confirms it. They now have it only inside a view.

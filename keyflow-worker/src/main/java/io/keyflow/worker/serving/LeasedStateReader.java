@@ -43,7 +43,7 @@ final class LeasedStateReader implements BackendReader {
 
   private final ServingState serving;
   private final ServedJob job;
-  
+
   private volatile @Nullable JobRoutes routes;
   private @Nullable List<String> selectedViewNames;
   private OptionalInt sizeLimitBytes = OptionalInt.empty();
@@ -132,7 +132,6 @@ final class LeasedStateReader implements BackendReader {
   /** Any thread may call this. */
   void releaseJob() {
     routes = null;
-    
   }
 
   private @Nullable ViewRoute findRoute(int viewIndex) {
@@ -151,7 +150,6 @@ final class LeasedStateReader implements BackendReader {
     if (present == null || present.views != views) {
       present = createRoutes(views);
       routes = present;
-      
     }
     return present;
   }
@@ -181,8 +179,11 @@ final class LeasedStateReader implements BackendReader {
     return serving.isStillServing(ownership.attempt(), keyGroup) && job.getViews() == route.views;
   }
 
-  /** A thread that this one starts later must not inherit the job's class loader, and so keep it. */
-  private static ViewReader.Result readView(ViewRoute route, ViewReader reader, int keyGroup, byte[] key, int keyLength, long cursor) {
+  /**
+   * A thread that this one starts later must not inherit the job's class loader, and so keep it.
+   */
+  private static ViewReader.Result readView(
+      ViewRoute route, ViewReader reader, int keyGroup, byte[] key, int keyLength, long cursor) {
     Thread thread = Thread.currentThread();
     ClassLoader previous = thread.getContextClassLoader();
     thread.setContextClassLoader(route.views.stages().getCode().classLoader());

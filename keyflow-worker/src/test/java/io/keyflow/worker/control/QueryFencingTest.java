@@ -1,8 +1,5 @@
 package io.keyflow.worker.control;
 
-import java.util.Map;
-import io.keyflow.worker.task.WorkerJob;
-
 import static io.keyflow.worker.control.WorkerFixture.LEASE;
 import static io.keyflow.worker.control.WorkerFixture.createGrant;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -17,9 +14,11 @@ import io.keyflow.protocol.id.AttemptId;
 import io.keyflow.query.backend.BackendReader;
 import io.keyflow.query.backend.BackendReader.KeyWait;
 import io.keyflow.query.backend.QueryBackend;
+import io.keyflow.worker.task.WorkerJob;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -90,9 +89,11 @@ class QueryFencingTest {
   void hasTheJobsContextClassLoaderOnlyInsideAView() {
     ClassLoader nodeLoader = Thread.currentThread().getContextClassLoader();
     ClassLoader jobLoader = new ClassLoader() {};
-    worker.dataflow.code = new WorkerJob(worker.dataflow.code.graph(), "fingerprint", Map.of(), jobLoader, () -> {});
+    worker.dataflow.code =
+        new WorkerJob(worker.dataflow.code.graph(), "fingerprint", Map.of(), jobLoader, () -> {});
     List<ClassLoader> viewLoaders = new ArrayList<>();
-    worker.dataflow.duringRead = () -> viewLoaders.add(Thread.currentThread().getContextClassLoader());
+    worker.dataflow.duringRead =
+        () -> viewLoaders.add(Thread.currentThread().getContextClassLoader());
     worker.startServing(1);
 
     assertThat(worker.answersQuery(0)).isTrue();
@@ -101,7 +102,8 @@ class QueryFencingTest {
     assertThat(Thread.currentThread().getContextClassLoader()).isSameAs(nodeLoader);
   }
 
-  @Test void refusesTheWaitingQueriesOfASlowRecovery() {
+  @Test
+  void refusesTheWaitingQueriesOfASlowRecovery() {
     BackendReader reader = startRecoveryFromBackups();
     int statusChangeCount = worker.statusChangeCount;
 
