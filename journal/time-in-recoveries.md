@@ -73,3 +73,11 @@ With the default interval, and a fault that follows the next saved checkpoint, a
 
 A wait for credit does not count toward `source.max-timer-delay`, and only a successful step ended that wait. If an attempt's first step had no credit yet and every later one failed to read,
 timers waited until the source worked again. The test's one seed had missed it; it showed when another pace of flushes changed the random draws. 14 of 30 seeds failed, and none does now that a failed step ends the wait too.
+
+## The independent fallback scripts
+
+The nine scripts compare every key before and after a fallback, with input that stays unsaved for 10 s. Five pass once the differences that T3 allows are ignored (call times, returning keys and omitted timeouts), and no fallback refused keys for over 1.4 s.
+The other four label a timer that has not fired again yet as a missing entry, so their labels cannot separate it from a lost event. A copy that compares the input events by themselves found none missing or repeated in the stages without a TTL, and no timer fired that an event had deleted in its own stage.
+
+One pattern differs in two of the four. A first stage's timer starts a timeout in the second stage, which a later event deletes. After the fallback the first timer is later, because it counts from the present, so the deletion can arrive before the timeout exists and miss it.
+That follows from T3: the timer's output and the event are reordered. Only event time keeps that order.
