@@ -73,7 +73,7 @@ public final class RejectionRateMonitor implements LeaderComponent {
     }
     totalsByIncarnation = totals;
     if (readCount > 0 || rejectedCount > 0) {
-      samples.addLast(new Counts(Math.max(readCount, rejectedCount), rejectedCount));
+      samples.addLast(new Counts(readCount, rejectedCount));
       if (samples.size() > MAX_SAMPLE_COUNT) {
         samples.removeFirst();
       }
@@ -82,8 +82,9 @@ public final class RejectionRateMonitor implements LeaderComponent {
 
   @Override
   public void collectWaitReasons(List<WaitReason> reasons) {
-    long readCount = samples.stream().mapToLong(Counts::readCount).sum();
     long rejectedCount = samples.stream().mapToLong(Counts::rejectedCount).sum();
+    // A record can be read in one sample and rejected in the next.
+    long readCount = Math.max(rejectedCount, samples.stream().mapToLong(Counts::readCount).sum());
     if (rejectedCount >= MIN_REJECTED_COUNT
         && (double) rejectedCount >= MIN_REJECTED_FRACTION * (double) readCount) {
       reasons.add(
