@@ -71,6 +71,18 @@ Seconds from the last `node_started` to the election, with TLS, in alternating r
 
 An empty log took 1.8 s in one run. More frequent snapshots could gain that remaining second, but were not tried: their fsyncs block the thread that applies a recovery's entries.
 
+## The slower restart of 0.2.1
+
+A restart of all nodes of `dense` took 19-22 s with 0.2.1, and 11-12 s with 0.2.0. One run of each version with 100,000 parcels, on four cores of a saturated machine, gave these phases:
+
+| Seconds | 0.2.0 | 0.2.1 | 852415c8 |
+|---|---|---|---|
+| From the attempt to the end of the restore | 4.2 | 4.0 | 6.4 |
+| From there to the end of the replay | 2.6 | 5.5 | 1.5 |
+| Recovery time, mostly the starved JVMs' start | 53 | 43 | 66 |
+
+That points to the replay, which 0.2.1 ran under the replay clocks that have since been deleted. The restore now also applies the checkpoint log. These runs are too noisy to confirm either, and the restart was not repeated on a quiet machine.
+
 ## A fallback of 940 workers that did not end
 
 With 54 MB per worker and 8 MinIO servers, a job did not serve in the three minutes after a fallback. Of its five attempts, three added workers without state, and two followed the loss of a machine.

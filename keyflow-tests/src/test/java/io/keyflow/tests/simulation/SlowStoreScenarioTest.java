@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.keyflow.coordinator.operation.CoordinatorOperations;
 import io.keyflow.coordinator.status.CheckpointStatus;
 import io.keyflow.coordinator.status.WaitReason;
+import io.keyflow.testsupport.ExpectedFailure;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -51,6 +52,26 @@ class SlowStoreScenarioTest extends SimulationScenario {
     assertThat(reportedCodes)
         .contains(WaitReason.Code.CHECKPOINT_DELAYED, WaitReason.Code.CHECKPOINT_FAILING);
     driver.verifyFinalState();
+  }
+
+  @Test
+  @ExpectedFailure(bug = "slow-store-starves-checkpoints", message = "discarded uploads")
+  void keepsAnUploadThatProgressesWhenAHandoffIsDue() {
+    startCluster(3);
+    List<Object> abortCauses = new ArrayList<>();
+    cluster.addCoordinatorEventListener(
+        (type, fields) -> {
+          if (type.equals("checkpoint_aborted")) {
+            abortCauses.add(fields.get("cause"));
+          }
+        });
+    events.schedule(Duration.ofSeconds(5), () -> cluster.startWorker(3));
+
+    takeCheckpointWithSlowUpload(Duration.ofSeconds(30));
+
+    assertThat(abortCauses)
+        .as("discarded uploads")
+        .doesNotContain("a handoff could wait no longer");
   }
 
   private void takeCheckpointWithSlowUpload(Duration duration) {
