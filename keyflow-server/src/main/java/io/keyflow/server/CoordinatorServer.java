@@ -32,6 +32,7 @@ public final class CoordinatorServer {
     // Each of the node's threads inherits it, and Kafka's client finds the job's plug-ins through
     // it.
     Thread.currentThread().setContextClassLoader(context.job().classLoader());
+    context.environment().setBlockingClassLoader(context.job().classLoader());
     context.startCredentialMonitor(/* isCoordinator= */ true);
     CheckpointStore store = context.createStore(config.checkpoint().uri());
     ClusterLocation location =

@@ -45,6 +45,7 @@ public final class ProcessEnvironment implements NodeEnvironment {
   private final MeterRegistry meterRegistry;
   private volatile @Nullable SharedEventLoop sharedLoop;
   private volatile String clusterId = "";
+  private volatile ClassLoader blockingClassLoader = ClassLoader.getSystemClassLoader();
   private volatile Supplier<List<CredentialWarning>> credentialWarnings = List::of;
 
   public ProcessEnvironment(
@@ -68,6 +69,13 @@ public final class ProcessEnvironment implements NodeEnvironment {
       createScheduler("credentials")
           .scheduleRepeatedly(CredentialMonitor.CHECK_INTERVAL, monitor::checkCredentials);
     }
+  }
+
+  /**
+   * Sets the context class loader of the blocking executor's threads. Call it before any starts.
+   */
+  public void setBlockingClassLoader(ClassLoader classLoader) {
+    blockingClassLoader = classLoader;
   }
 
   @Override
@@ -149,12 +157,12 @@ public final class ProcessEnvironment implements NodeEnvironment {
   }
 
   /** A pooled thread must not keep the class loader of the job whose call has started it. */
-  private static ThreadFactory createThreadFactory(Thread.Builder.OfPlatform builder) {
+  private ThreadFactory createThreadFactory(Thread.Builder.OfPlatform builder) {
     ThreadFactory factory = builder.daemon().factory();
-    ClassLoader classLoader = Thread.currentThread().getContextClassLoader();
+
     return task -> {
       Thread thread = requireNonNull(factory.newThread(task));
-      thread.setContextClassLoader(classLoader);
+      thread.setContextClassLoader(blockingClassLoader);
       return thread;
     };
   }
