@@ -58,13 +58,24 @@ class OverloadScenarioTest extends SimulationScenario {
 
   @Test
   void refusesNoKeyAtTheJoinOfAWorkerWithSpareCapacity() {
-    assertThat(observeJoin(Duration.ZERO).violation()).isEmpty();
+    assertThat(observeJoin(Duration.ZERO, true).violation()).isEmpty();
+  }
+
+  /** The handoff starts after a bounded warm-up, even if the new owner's reads are still slow. */
+  @Test
+  @ExpectedFailure(
+      bug = "join-on-saturated-cores",
+      message = "violation of the limit during the join")
+  void refusesNoKeyAtTheJoinOfAWorkerThatStaysSlow() {
+    assertThat(observeJoin(Duration.ofMillis(20), false).violation())
+        .as("violation of the limit during the join")
+        .isEmpty();
   }
 
   /** The worker's reads are slow for twice as long as its warm-up would take on idle cores. */
   @Test
   void refusesNoKeyAtTheJoinOfAColdWorkerOnSaturatedCores() {
-    assertThat(observeJoin(Duration.ofMillis(20)).violation())
+    assertThat(observeJoin(Duration.ofMillis(20), true).violation())
         .as("violation of the limit during the join")
         .isEmpty();
   }
@@ -110,14 +121,16 @@ class OverloadScenarioTest extends SimulationScenario {
             });
   }
 
-  private AvailabilityRecord.Result observeJoin(Duration queryCost) {
+  private AvailabilityRecord.Result observeJoin(Duration queryCost, boolean warmUpEndsCost) {
     startCluster(1);
     var probe = new SimulatedAvailabilityProbe(cluster, cluster.getProducer().getKeys());
     cluster.startWorker(1);
     getWorker(1).setQueryCost(queryCost);
-    getWorker(1)
-        .getController()
-        .setWarmUpQueryStarter(warmUp -> queryWarmUp(getWorker(1), warmUp, queryCost));
+    if (warmUpEndsCost) {
+      getWorker(1)
+          .getController()
+          .setWarmUpQueryStarter(warmUp -> queryWarmUp(getWorker(1), warmUp, queryCost));
+    }
     driver.waitUntilServing(2);
     runForSeconds(5);
     getWorker(1).setQueryCost(Duration.ZERO);
