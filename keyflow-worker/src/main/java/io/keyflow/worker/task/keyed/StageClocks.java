@@ -184,6 +184,9 @@ final class StageClocks {
    * writes of the replay may precede that.
    */
   void regainSourceTime(long earlierMillis) {
+    if (keyGroups.isEmpty()) {
+      return; // No handoff would pass that time on, so the stage's could decrease (K6).
+    }
     saved.setSourceTimeMillis(
         Math.max(saved.getSourceTimeMillis(), Math.min(earlierMillis, restoredJobMillis)));
     applySourceTime();
