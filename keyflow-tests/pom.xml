@@ -112,7 +112,7 @@
       <plugin>
         <artifactId>maven-surefire-plugin</artifactId>
         <configuration>
-          <argLine>-Xmx3g -XX:+UseParallelGC ${argLine}</argLine>
+          <argLine>-Xmx8g -XX:+UseParallelGC ${argLine}</argLine>
           <systemPropertyVariables>
             <!-- The simulation injects thousands of faults, which every node would log. -->
             <org.slf4j.simpleLogger.log.io.keyflow>off</org.slf4j.simpleLogger.log.io.keyflow>
