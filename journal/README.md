@@ -10,7 +10,8 @@ Each bug of 0.2.0 has a file of its own, which the table omits: `bug-NNN-*.md` b
 | | [final-measurements](final-measurements.md) | Version 0.1.0, and the recovery of the peers |
 | | [cost-of-0.2.1](cost-of-0.2.1.md) | The throughput and latency of 0.2.1 against 0.2.0 |
 | | [fleet](fleet.md) | From 10 to 1,000 workers on separate machines |
-| | [fleet-0.2.0](fleet-0.2.0.md) | Every fleet run of 0.2.0, what each broke, and today's bottlenecks |
+| | [fleet-0.2.0](fleet-0.2.0.md) | Every fleet run of 0.2.0, and what each broke |
+| | [fleet-0.3.0](fleet-0.3.0.md) | Ten losses and two deployments on 200 noisy workers, and today's bottlenecks |
 | | [figures-before-0.2.0](figures-before-0.2.0.md) | Moves and fleet figures of the two builds of 0.1.0 |
 | | [baseline](baseline.md) | The figures with which later changes are compared |
 | | [recovery-time](recovery-time.md) | The phases of a recovery, and each fast path's own gain |

@@ -51,3 +51,16 @@ The table has one run each of commit 3522363f on `dense`, with `checkpoint.save-
 
 Both clusters with the log stalled for 3 to 5 s. The shared disk is the likely cause, since p99 was 1.14 s with the file store alone, and 1.47 and 1.49 s with MinIO alone (commit 3c830ad7), but that was not verified.
 Neither S3 itself nor more than four real workers were measured. The bound on writes at 1,000 workers is from the simulation.
+
+## Against 0.2.1
+
+Three alternating runs of 0.2.1 and of commit 1598fd21 on 32 otherwise idle AMD EPYC cores, after `keyflow train`, with `--duration 15s --fault lose-machine,lose-machine,lose-two-machines`.
+
+| | 0.2.1 | With the log | Target |
+|---|---|---|---|
+| Recovery from one machine's loss, s | 0.44 (0.41-0.57) | 0.46 (0.35-0.53) | 0.41: **missed** by both |
+| Recovery from the loss of two, s | 3.88 (3.85-4.45) | 2.18 (1.71-2.65) | 2.2: **missed**, since three further losses in one cluster took 1.92, 2.82 and 2.97 |
+| Cores of all workers | 4.09 (4.04-4.17) | 4.64 (4.37-4.70) | |
+| Cores of all coordinators | 0.66 (0.62-0.66) | 0.89 (0.83-0.94) | |
+| Query p99, ms | 2.26 (2.19-2.27) | 2.91 (2.56-4.19) | |
+| Scan to queryable, p99, ms | 26.6 (26.0-28.2) | 29.6 (26.1-31.2) | |

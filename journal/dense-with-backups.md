@@ -112,3 +112,31 @@ A drain of 60M scans with backups followed each run of 0777f5f7. c92d8e4 had non
 
 The host withheld less CPU time as the series went on: 41, 24 and 2 s during the three runs of 0777f5f7 with their drains. Most figures improve in that order.
 All three rates are below c92d8e4's 391,000 per CPU-second, which is from another series, so these runs show no gain in the maximum rate and do not exclude a loss.
+
+## The published figures of 0.2.0
+
+Each worker has a network namespace of its own, and a machine's loss drops all its packets. The busiest partition carries 22% of the scans. Version 0.2.0, after `keyflow train`, ran alternately
+with c92d8e4 on [machine C](../docs/performance.md#hardware-and-commands). Each had three new clusters with one loss each, so every recovery ran cold code. In every run the checker found no violation, all 3M parcels
+equalled the oracle, and no rollback was needless. [The journal](dense-with-backups.md#the-release-against-c92d8e4) lists each run.
+
+| A machine's loss | 0.2.0 | c92d8e4 | Target |
+|---|---|---|---|
+| Recovery time, s | **0.44** (0.33-0.48) | 0.47 (0.40-0.50) | Median 0.4: **missed**. Maximum 0.7: met |
+| Queries not good, thousands | **6.4** (5.7-9.2) | 11.3 (9.2-12.8) | 5: **missed** |
+| Longest wait for a key, s | 0.47 (0.43-0.52) | 0.54 (0.49-0.57) | |
+
+The difference in recovery time is within the noise. [Detection](../docs/failure-detection.md) is the largest phase, at about 0.3 s. Without `keyflow train`, a [slightly earlier commit](attempt-preview.md#dense-misses-its-targets)
+took 0.49 s (0.46-0.55). In an [earlier series](machine-loss-benchmark.md#the-runs-on-dense), 4909ef5 took 2.13 s (2.04-2.76) and [`baseline`](baseline.md) 2.70 s (2.60-3.31),
+with 74,000 and 101,000 queries that were not good. [Stock clients](../docs/stock-clients.md#longest-waits) have a table of their own.
+
+The 20 s or more before the loss in the runs above.
+
+| | 0.2.0 | c92d8e4 | Target |
+|---|---|---|---|
+| CPU of all workers, cores | 4.07 (4.07-4.18) | 4.30 (4.30-4.31) | |
+| Resident memory for 5.5 GB of state, GB | 16.6 (16.5-17.3) | 19.1 (18.3-19.4) | 14.5: **missed** |
+| Query p99, ms | 2.4 (2.1-2.5) | 2.3 (2.2-3.0) | 1.5: **missed** |
+| Query p99.9, ms | 7.0 (6.5-7.5) | 7.5 (6.8-9.6) | 4: **missed** |
+| Scan to queryable p99, ms | 26.4 (25.7-26.5) | 25.5 (25.5-26.0) | 25: **missed** |
+| Mean durable checkpoint, GB | 0.57 | 0.58 | 0.65: met |
+| Longest durable checkpoint of a run, paced, s | 3.2 (3.0-3.2) | 3.4 (3.4-3.4) | |

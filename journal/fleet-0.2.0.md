@@ -67,3 +67,28 @@ One worker's threads, as ms of CPU time and wake-ups per second, averaged over a
 - Holding queries during a recovery is the likely reason that run 7 had 1,400 late queries per loss and run 5 about 5,000. Other changes lie between them too.
 
 Not run: a fallback and a restart after their latest changes, 20 minutes of `scale`, an hour at full load, a second job, a smaller fleet, and a broker's loss.
+
+## The figures of run 7
+
+One run on 25 machines of 8 cores in three zones, with 8 workers each. The hosts withheld 10 cores from them. The checker found no violation, all 3M parcels equalled the oracle, and no rollback was needless.
+The report still marks the run **invalid**, because its second loss has no recovery time.
+
+| Fault | Measured | Target |
+|---|---|---|
+| A machine cut off, 10 times: **recovery time** | **Median 0.44 s.** Eight took 0.35-0.50 s. The first took 6.5 s, and the second had no 10 good seconds in the 18 s until its replacement | Median 0.4, maximum 0.7: both **missed** |
+| The same: all workers serve again | 0.39-0.50 s | |
+| The same: queries not good | Median 1,400, maximum 4,000 | 5,000: met |
+| A zone with a follower; with the leader, twice | 0.33 s; 0.66 and 0.93 s | 0.7 s: **missed** once |
+
+After the first two losses, bursts of about 100 late queries restarted the count of good seconds. They also occurred before any fault, while a load machine lost up to 2.7 of its 4 cores.
+Detection is the largest phase: the attempt starts at 0.28-0.36 s. In the slowest loss of a zone, the election ended at 0.69 s.
+In a run of an earlier commit, two machines took 2.5 s (target 3 s), and a restart of every node 42 s (target 20 s: **missed**).
+
+| The 50 s before the first fault | Measured | c92d8e4, other runs | Target |
+|---|---|---|---|
+| CPU of all workers | 30 cores | 42-62 | 20: **missed** |
+| Query p50 / p99 | 2.2 / 31 ms; 14 ms in the earlier run | 3-4.5 / 26-51 ms | 1.25 times Valkey's: **missed** |
+| `valkey-server` on the same machines, without TLS or scans, median of the load machines | 1.6 / 11 ms | | |
+| Scan to queryable, p50 / p99 | 65 / 124 ms | 74 / 127 ms | p99 80 ms: **missed** |
+| Resident memory of a worker with 28 MB of state | 415 MB | 420-470 MB | 270 MB: **missed** |
+| Mean durable checkpoint | 0.57 GB | 0.58 GB | 0.65 GB: met |
