@@ -33,6 +33,7 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.util.Optional;
 import java.util.concurrent.Executor;
+import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
@@ -67,7 +68,7 @@ final class NettyTransport implements Transport {
     var createdHandler = new AtomicReference<DeferringIoHandler>();
     this.eventLoop =
         new SharedEventLoop(
-            new DefaultThreadFactory(name, true),
+            createThreadFactory(name),
             executor -> {
               var handler = new DeferringIoHandler(factory.newHandler(executor));
               createdHandler.set(handler);
@@ -75,6 +76,20 @@ final class NettyTransport implements Transport {
             });
     this.ioHandler = requireNonNull(createdHandler.get());
     this.scheduler = new ExecutorScheduler(eventLoop);
+  }
+
+  /**
+   * A job's task can cause the start of the event loop's thread, which outlives that job. So the
+   * thread gets the context class loader of this method's caller.
+   */
+  private static ThreadFactory createThreadFactory(String name) {
+    var factory = new DefaultThreadFactory(name, true);
+    ClassLoader classLoader = Thread.currentThread().getContextClassLoader();
+    return task -> {
+      Thread thread = factory.newThread(task);
+      thread.setContextClassLoader(classLoader);
+      return thread;
+    };
   }
 
   @Override
