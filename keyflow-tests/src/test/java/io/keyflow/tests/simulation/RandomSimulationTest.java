@@ -15,6 +15,12 @@ import org.junit.jupiter.api.Test;
 
 class RandomSimulationTest {
   private static final int SEED_COUNT = 2_000;
+
+  /**
+   * Further seeds, which keep the rarest cases above the minimum counts for {@link #SEED_COUNT}.
+   */
+  private static final int EXTRA_SEED_COUNT = 100;
+
   private static final int SHORT_SEED_COUNT = 50;
 
   @Test
@@ -25,7 +31,7 @@ class RandomSimulationTest {
   @Test
   @Tag("long")
   void keepsEveryInvariantUnderRandomFaults() {
-    RandomSimulation.Coverage coverage = verifySeeds(SEED_COUNT);
+    RandomSimulation.Coverage coverage = verifySeeds(SEED_COUNT + EXTRA_SEED_COUNT);
 
     assertThat(coverage.attemptCount()).isGreaterThan(5L * SEED_COUNT / 2);
     assertThat(coverage.switchedHandoffCount()).isGreaterThan(5L * SEED_COUNT / 2);
