@@ -86,7 +86,7 @@ final class NettyTransport implements Transport {
     var factory = new DefaultThreadFactory(name, true);
     ClassLoader classLoader = Thread.currentThread().getContextClassLoader();
     return task -> {
-      Thread thread = factory.newThread(task);
+      Thread thread = requireNonNull(factory.newThread(task));
       thread.setContextClassLoader(classLoader);
       return thread;
     };
