@@ -2,6 +2,7 @@ package io.keyflow.query.execution;
 
 import io.keyflow.query.backend.BackendReader;
 import io.keyflow.query.backend.QueryBackend;
+import io.keyflow.query.backend.ReadPendingException;
 import io.keyflow.query.backend.ReadResult;
 import io.keyflow.query.backend.ReadSizeExceededException;
 import io.keyflow.routing.LocationTable;
@@ -10,6 +11,7 @@ import io.keyflow.routing.WorkerLocation;
 import io.netty.buffer.ByteBuf;
 import java.time.Duration;
 import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
@@ -40,6 +42,7 @@ public final class QueryExecutor implements QueryResult, AutoCloseable {
   private final int maxReadBytes;
   private Outcome outcome = Outcome.INVALID;
   private boolean hasExceededSize;
+  private @Nullable CompletableFuture<?> pendingLoad;
   private long readCount;
   private long readCostNanos;
   private long clockNanos;
@@ -118,6 +121,11 @@ public final class QueryExecutor implements QueryResult, AutoCloseable {
     return hasExceededSize;
   }
 
+  /** Returns the load after which the latest query, which has no outcome, must run again. */
+  @Nullable CompletableFuture<?> getPendingLoad() {
+    return pendingLoad;
+  }
+
   /** Loads the state of the queries from {@code startIndex} on into the processor's cache. */
   public void prefetchKeys(QueryBatch batch, int startIndex) {
     if (batch.getSize() - startIndex < 2) {
@@ -143,6 +151,7 @@ public final class QueryExecutor implements QueryResult, AutoCloseable {
    */
   boolean tryExecuteQuery(Query query, long waitStartNanos, boolean isLeaseConfirmed) {
     hasExceededSize = false;
+    pendingLoad = null;
     String error = findError(query);
     if (error != null) {
       outcome = reject(Outcome.INVALID, error);
@@ -159,7 +168,7 @@ public final class QueryExecutor implements QueryResult, AutoCloseable {
       return false;
     } else if (!readValue(query)) {
       throw new ReadAbandonedError();
-    } else if (hasExceededSize) {
+    } else if (hasExceededSize || pendingLoad != null) {
       return false;
     }
     metrics.countQuery(outcome);
@@ -294,6 +303,7 @@ public final class QueryExecutor implements QueryResult, AutoCloseable {
   private Outcome readFromBackend(Query query) {
     int backendIndex = resolveView(query);
     hasExceededSize = false;
+    pendingLoad = null;
     if (backendIndex < 0) {
       return reject(Outcome.INVALID, describeUnknownView()); // A deployment has just removed it.
     }
@@ -310,6 +320,9 @@ public final class QueryExecutor implements QueryResult, AutoCloseable {
       hasExceededSize = result.getJsonLength() > maxReadBytes;
     } catch (ReadSizeExceededException _) {
       hasExceededSize = true;
+    } catch (ReadPendingException e) {
+      pendingLoad = e.getLoad();
+      return Outcome.FAILED;
     } catch (Throwable failure) {
       return reject(
           Outcome.FAILED,

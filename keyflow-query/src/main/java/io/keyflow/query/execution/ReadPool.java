@@ -9,9 +9,11 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import io.keyflow.query.execution.ViewProblems.Severity;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Queue;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.IntFunction;
@@ -20,7 +22,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Runs the reads that would delay an event loop. There is a lane for each slow view, one for medium
  * reads and one for large reads. A read that exceeds its lane's size limit starts again in the
- * next.
+ * next. A read of a cold key occupies no thread until its record is loaded.
  *
  * <p>A thread cannot be stopped, so a read that takes long becomes <em>stalled</em>: it no longer
  * counts against its lane's concurrency, and no other read of its view and key starts until it
@@ -53,6 +55,7 @@ public final class ReadPool implements AutoCloseable {
   private final ReadLane mediumLane;
   private final ReadLane largeLane;
   private final List<PooledRead> runningReads = new ArrayList<>();
+  private final Set<PooledRead> pendingReads = new HashSet<>();
   private final Queue<Reservation> queuedReservations = new ArrayDeque<>();
   private Runnable submissionListener = () -> {};
   private long smallReplyBytes;
@@ -98,6 +101,7 @@ public final class ReadPool implements AutoCloseable {
 
   synchronized boolean hasReads() {
     return !runningReads.isEmpty()
+        || !pendingReads.isEmpty()
         || !queuedReservations.isEmpty()
         || lanes.stream().anyMatch(lane -> !lane.queue.isEmpty());
   }
@@ -122,6 +126,39 @@ public final class ReadPool implements AutoCloseable {
     return enqueueRead(new PooledRead(query, mediumLane, System.nanoTime()));
   }
 
+  /** Queues a read once {@code load} has completed. */
+  synchronized PooledRead submitPendingRead(Query query, CompletableFuture<?> load) {
+    var read = new PooledRead(query, getViewLane(query), System.nanoTime());
+    awaitLoad(read, load);
+    return read;
+  }
+
+  private void awaitLoad(PooledRead read, CompletableFuture<?> load) {
+    pendingReads.add(read);
+    submissionListener.run();
+    var _ = load.whenComplete((_, failure) -> resumeRead(read, failure == null));
+  }
+
+  private synchronized void resumeRead(PooledRead read, boolean isLoaded) {
+    if (!pendingReads.remove(read)) {
+      return;
+    }
+    if (isLoaded) {
+      enqueueRead(read);
+    } else {
+      refuseUnloadedRead(read);
+    }
+  }
+
+  private void refuseUnloadedRead(PooledRead read) {
+    completeRead(
+        read,
+        DeferredResult.ofError(
+            Outcome.OVERLOADED,
+            "The key is not in memory, and was not read from the disk or the store within"
+                + " query.max-queue-delay. Retry with backoff."));
+  }
+
   /** Samples an event loop's read, and takes it over if it is stalled. Otherwise returns null. */
   @Nullable PooledRead adoptIfStalled(ReadMonitor monitor) {
     if (monitor.isAbandoned() || monitor.sampleCostNanos() < EVENT_LOOP_STALL_NANOS) {
@@ -143,7 +180,9 @@ public final class ReadPool implements AutoCloseable {
 
   /** Delivers the result of the read that the calling thread has run with {@code executor}. */
   void finishRead(QueryExecutor executor) {
-    DeferredResult result = executor.hasExceededSize() ? null : DeferredResult.copyFrom(executor);
+    CompletableFuture<?> load = executor.getPendingLoad();
+    DeferredResult result =
+        executor.hasExceededSize() || load != null ? null : DeferredResult.copyFrom(executor);
     synchronized (this) {
       PooledRead read =
           runningReads.stream()
@@ -152,7 +191,9 @@ public final class ReadPool implements AutoCloseable {
               .orElseThrow();
       removeRunningRead(read);
       if (!read.isTimedOut) {
-        if (result == null) {
+        if (load != null) {
+          awaitLoad(read, load);
+        } else if (result == null) {
           retryInLargerLane(read);
         } else {
           read.unsentReplyBytes = result.getEnvelope().length;
@@ -215,6 +256,11 @@ public final class ReadPool implements AutoCloseable {
   synchronized void checkReads() {
     runningReads.forEach(this::checkRunningRead);
     long nowNanos = System.nanoTime();
+    for (PooledRead read : List.copyOf(pendingReads)) {
+      if (nowNanos - read.waitStartNanos > limits.maxQueueDelay().toNanos()) {
+        resumeRead(read, /* isLoaded= */ false);
+      }
+    }
     for (ReadLane lane : lanes) {
       lane.queue.removeIf(read -> failIfBlocked(read) || refuseIfExpired(read, nowNanos));
       startReads(lane);

@@ -237,10 +237,14 @@ public abstract class ScheduledConnection extends ChannelInboundHandlerAdapter {
       return true;
     }
     ReadPool pool = scheduler.getPool();
-    awaitRead(
-        executor.hasExceededSize()
-            ? pool.submitOversizedRead(query)
-            : pool.submitSlowRead(query, waitStartNanos));
+    CompletableFuture<?> load = executor.getPendingLoad();
+    if (load != null) {
+      awaitRead(pool.submitPendingRead(query, load));
+    } else if (executor.hasExceededSize()) {
+      awaitRead(pool.submitOversizedRead(query));
+    } else {
+      awaitRead(pool.submitSlowRead(query, waitStartNanos));
+    }
     return false;
   }
 
