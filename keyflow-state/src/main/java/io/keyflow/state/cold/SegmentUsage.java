@@ -1,0 +1,9 @@
+package io.keyflow.state.cold;
+
+/**
+ * A segment that a key group needs.
+ *
+ * @param sizeBytes the size of the segment, or 0 while it is being built
+ * @param liveBytes the size of the records that stubs refer to; 0 only for a pending segment
+ */
+public record SegmentUsage(SegmentId id, int keyGroup, int sizeBytes, int liveBytes) {}
