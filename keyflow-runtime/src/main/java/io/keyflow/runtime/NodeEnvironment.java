@@ -1,6 +1,7 @@
 package io.keyflow.runtime;
 
 import io.keyflow.protocol.health.CredentialWarning;
+import io.keyflow.runtime.disk.Disk;
 import io.keyflow.runtime.events.EventLog;
 import io.keyflow.runtime.transport.DatagramTransport;
 import io.keyflow.runtime.transport.Transport;
@@ -53,6 +54,9 @@ public interface NodeEnvironment {
    * no particular order, so callers bound their own concurrency.
    */
   Executor getBlockingExecutor();
+
+  /** Returns the local disk. Only a worker has one. */
+  Disk getDisk();
 
   /** Starts a thread for {@code tasklet}. The first step can run before this method returns. */
   Tasklet.Handle startTasklet(String name, Tasklet tasklet);

@@ -2,6 +2,7 @@ package io.keyflow.server;
 
 import io.keyflow.api.connector.CheckpointStore;
 import io.keyflow.operators.call.HeapExhaustion;
+import io.keyflow.runtime.process.DirectoryDisk;
 import io.keyflow.server.config.KeyflowConfig;
 import io.keyflow.worker.WorkerNode;
 import io.keyflow.worker.WorkerSettings;
@@ -38,6 +39,7 @@ public final class WorkerServer {
 
   public static WorkerNode start(NodeContext context) throws IOException {
     KeyflowConfig config = context.config();
+    context.environment().setDisk(DirectoryDisk.open(config.node().dataDirectory()));
     context.startCredentialMonitor(/* isCoordinator= */ false);
     CheckpointStore store = context.createStore(config.checkpoint().uri());
     var loader = new WorkerJobLoader(context, store);

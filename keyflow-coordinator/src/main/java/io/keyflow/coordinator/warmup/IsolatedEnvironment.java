@@ -7,6 +7,7 @@ import io.keyflow.runtime.Clock;
 import io.keyflow.runtime.NodeEnvironment;
 import io.keyflow.runtime.Scheduler;
 import io.keyflow.runtime.Tasklet;
+import io.keyflow.runtime.disk.Disk;
 import io.keyflow.runtime.events.EventLog;
 import io.keyflow.runtime.transport.Connection;
 import io.keyflow.runtime.transport.ConnectionHandler;
@@ -69,6 +70,11 @@ final class IsolatedEnvironment
   @Override
   public Executor getBlockingExecutor() {
     return _ -> {};
+  }
+
+  @Override
+  public Disk getDisk() {
+    throw new UnsupportedOperationException("A warm-up has no disk");
   }
 
   @Override

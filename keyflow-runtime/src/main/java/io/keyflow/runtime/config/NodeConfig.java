@@ -36,7 +36,8 @@ public record NodeConfig(
         int clientPort,
     @Setting(
             defaultValue = "data",
-            description = "Directory of the event log and a coordinator's Raft log. One per node.")
+            description =
+                "Directory of the event log, a coordinator's Raft log and a worker's disk cache. One per node.")
         Path dataDirectory,
     @Setting(
             description =

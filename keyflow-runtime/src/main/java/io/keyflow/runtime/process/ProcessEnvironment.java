@@ -8,6 +8,7 @@ import io.keyflow.runtime.CpuContention;
 import io.keyflow.runtime.NodeEnvironment;
 import io.keyflow.runtime.Scheduler;
 import io.keyflow.runtime.Tasklet;
+import io.keyflow.runtime.disk.Disk;
 import io.keyflow.runtime.events.EventLog;
 import io.keyflow.runtime.security.CredentialMonitor;
 import io.keyflow.runtime.security.NodeSecurity;
@@ -34,7 +35,9 @@ public final class ProcessEnvironment implements NodeEnvironment {
   private final Clock clock = new SystemClock();
   private final RandomGenerator random = new SecureRandom();
   private final Executor blockingThreads =
-      Executors.newCachedThreadPool(createThreadFactory(Thread.ofPlatform().name("blocking-", 0)));
+      Executors.newCachedThreadPool(
+          createThreadFactory(
+              Thread.ofPlatform().name("blocking-", 0), () -> this.blockingClassLoader));
   private final CpuContentionSampler contentionSampler = new CpuContentionSampler(Path.of("/proc"));
   private final CpuLoadGenerator loadGenerator = new CpuLoadGenerator();
   private final int processorCount = Runtime.getRuntime().availableProcessors();
@@ -44,6 +47,7 @@ public final class ProcessEnvironment implements NodeEnvironment {
   private final EventLog eventLog;
   private final MeterRegistry meterRegistry;
   private volatile @Nullable SharedEventLoop sharedLoop;
+  private volatile @Nullable Disk disk;
   private volatile String clusterId = "";
   private volatile ClassLoader blockingClassLoader = ClassLoader.getSystemClassLoader();
   private volatile Supplier<List<CredentialWarning>> credentialWarnings = List::of;
@@ -76,6 +80,15 @@ public final class ProcessEnvironment implements NodeEnvironment {
    */
   public void setBlockingClassLoader(ClassLoader classLoader) {
     blockingClassLoader = classLoader;
+  }
+
+  public void setDisk(Disk disk) {
+    this.disk = disk;
+  }
+
+  @Override
+  public Disk getDisk() {
+    return requireNonNull(disk, "This node has no disk");
   }
 
   @Override
@@ -157,12 +170,13 @@ public final class ProcessEnvironment implements NodeEnvironment {
   }
 
   /** A pooled thread must not keep the class loader of the job whose call has started it. */
-  private ThreadFactory createThreadFactory(Thread.Builder.OfPlatform builder) {
+  static ThreadFactory createThreadFactory(
+      Thread.Builder.OfPlatform builder, Supplier<ClassLoader> classLoader) {
     ThreadFactory factory = builder.daemon().factory();
 
     return task -> {
       Thread thread = requireNonNull(factory.newThread(task));
-      thread.setContextClassLoader(blockingClassLoader);
+      thread.setContextClassLoader(classLoader.get());
       return thread;
     };
   }

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.keyflow.runtime.NodeEnvironment;
 import io.keyflow.runtime.Scheduler;
 import io.keyflow.runtime.Tasklet;
+import io.keyflow.runtime.disk.Disk;
 import io.keyflow.runtime.events.EventLog;
 import io.keyflow.runtime.transport.DatagramTransport;
 import io.keyflow.runtime.transport.Transport;
@@ -37,6 +38,7 @@ public final class SimulatedProcess implements NodeEnvironment {
   private final List<SimulatedTasklet> tasklets = new ArrayList<>();
   private final List<Runnable> heldBlockingCalls = new ArrayList<>();
   private final Map<String, Scheduler> threadsByName = new HashMap<>();
+  private SimulatedDisk disk;
   private boolean holdsBlockingCalls;
   private long blockingCallCount;
   private long cpuLoadEndNanos;
@@ -51,12 +53,22 @@ public final class SimulatedProcess implements NodeEnvironment {
     this.host = host;
     this.eventLog = eventLog;
     this.clock = new SimulatedClock(events);
+    this.disk = new SimulatedDisk(events);
     network.addProcess(this);
   }
 
   /** Creates a process that discards its event log. */
   public SimulatedProcess(EventQueue events, SimulatedNetwork network, String host) {
     this(events, network, host, (_, _) -> {});
+  }
+
+  /** Replaces the empty disk that a new process has. Call it before the process uses that. */
+  public void setSimulatedDisk(SimulatedDisk disk) {
+    this.disk = disk;
+  }
+
+  public SimulatedDisk getSimulatedDisk() {
+    return disk;
   }
 
   public List<SimulatedTasklet> getTasklets() {
@@ -123,8 +135,11 @@ public final class SimulatedProcess implements NodeEnvironment {
     resetConnections(1);
   }
 
-  /** Ends the process without any packet. */
+  /** Ends the process without any packet, and tears the disk's latest writes. */
   public void loseMachine() {
+    if (isAlive) {
+      disk.losePower();
+    }
     isAlive = false;
     hasLostMachine = true;
   }
@@ -172,6 +187,11 @@ public final class SimulatedProcess implements NodeEnvironment {
     var thread = new SimulatedThread(events, this, name);
     threadsByName.put(name, thread);
     return thread;
+  }
+
+  @Override
+  public Disk getDisk() {
+    return disk.openDisk(this);
   }
 
   @Override

@@ -10,6 +10,7 @@ import io.keyflow.protocol.NodeAddress;
 import io.keyflow.query.QueryConfig;
 import io.keyflow.query.RawConnection;
 import io.keyflow.runtime.config.Settings;
+import io.keyflow.runtime.process.DirectoryDisk;
 import io.keyflow.runtime.process.ProcessEnvironment;
 import io.keyflow.runtime.security.NodeSecurity;
 import io.keyflow.runtime.transport.ConnectionHandler;
@@ -21,6 +22,7 @@ import io.keyflow.worker.task.WorkerJob;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import io.netty.buffer.ByteBuf;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -112,8 +114,10 @@ class WorkerNodeTest {
 
   private static WorkerNode startWorker(WorkerSettings settings, Path inputDirectory)
       throws IOException {
+    ProcessEnvironment environment = createEnvironment("production");
+    environment.setDisk(DirectoryDisk.open(Files.createTempDirectory(inputDirectory, ".data")));
     return WorkerNode.start(
-        createEnvironment("production"),
+        environment,
         settings,
         Settings.bind(QueryConfig.class, Map.of()),
         NodeSecurity.DISABLED,

@@ -6,6 +6,7 @@ import io.keyflow.runtime.CpuContention;
 import io.keyflow.runtime.NodeEnvironment;
 import io.keyflow.runtime.Scheduler;
 import io.keyflow.runtime.Tasklet;
+import io.keyflow.runtime.disk.Disk;
 import io.keyflow.runtime.events.EventLog;
 import io.keyflow.runtime.transport.DatagramTransport;
 import io.keyflow.runtime.transport.Transport;
@@ -76,6 +77,11 @@ public final class JobEnvironment implements NodeEnvironment {
   @Override
   public MeterRegistry getMeterRegistry() {
     return node.getMeterRegistry();
+  }
+
+  @Override
+  public Disk getDisk() {
+    return node.getDisk();
   }
 
   @Override

@@ -16,6 +16,7 @@ import io.keyflow.testsupport.connector.SimulatedSink;
 import io.keyflow.testsupport.connector.SimulatedSource;
 import io.keyflow.testsupport.connector.SimulatedStore;
 import io.keyflow.testsupport.runtime.EventQueue;
+import io.keyflow.testsupport.runtime.SimulatedDisk;
 import io.keyflow.testsupport.runtime.SimulatedNetwork;
 import io.keyflow.testsupport.runtime.SimulatedProcess;
 import java.time.Duration;
@@ -56,6 +57,7 @@ public final class SimulatedCluster implements AutoCloseable {
   private final SimulatedClient client;
   private final Map<String, SimulatedCoordinator> coordinators = new TreeMap<>();
   private final Map<Integer, SimulatedWorker> workers = new TreeMap<>();
+  private final Map<Integer, SimulatedDisk> disks = new TreeMap<>();
   private final Map<Long, SimulatedWorker> incarnations = new LinkedHashMap<>();
   private final Map<String, SimulatedQueryServer> queryServers = new HashMap<>();
   private final List<EventLog> coordinatorEventListeners = new ArrayList<>();
@@ -296,6 +298,11 @@ public final class SimulatedCluster implements AutoCloseable {
   /** Sets the job fingerprint of the nodes that start from now on. */
   public void setJobFingerprint(String fingerprint) {
     jobFingerprint = fingerprint;
+  }
+
+  /** Returns the disk that all processes of the worker with this index use. */
+  public SimulatedDisk getDisk(int workerIndex) {
+    return disks.computeIfAbsent(workerIndex, _ -> new SimulatedDisk(events));
   }
 
   /**

@@ -75,6 +75,7 @@ public final class SimulatedWorker {
     this.index = index;
     EventQueue events = cluster.getEvents();
     incarnation = events.getRandom().nextLong() | 1;
+    process.setSimulatedDisk(cluster.getDisk(index));
     store = cluster.getStore().createNodeView();
     store.setReadListener(
         name -> {
