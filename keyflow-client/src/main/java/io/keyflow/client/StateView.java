@@ -23,12 +23,19 @@ import java.util.stream.IntStream;
  */
 public final class StateView<T> {
   private final KeyflowClient client;
+  private final ViewSelector selector;
   private final byte[] viewName;
   private final Function<Envelope, T> valueDecoder;
 
   StateView(KeyflowClient client, String viewName, Function<Envelope, T> valueDecoder) {
+    this(client, ViewSelector.parse(viewName), valueDecoder);
+  }
+
+  private StateView(
+      KeyflowClient client, ViewSelector selector, Function<Envelope, T> valueDecoder) {
     this.client = client;
-    this.viewName = encodeText("view name", viewName);
+    this.selector = selector;
+    this.viewName = encodeText("view name with its options", selector.toString());
     this.valueDecoder = valueDecoder;
   }
 
@@ -101,8 +108,14 @@ public final class StateView<T> {
 
   /** Returns this paged view at the page that a {@link Page#nextCursor} names. */
   public StateView<T> withCursor(String cursor) {
-    String name = new String(viewName, UTF_8).split("@", 2)[0];
-    return new StateView<>(client, name + "@" + cursor, valueDecoder);
+    return new StateView<>(client, selector.withCursor(cursor), valueDecoder);
+  }
+
+  /** Returns this view with a parameter, such as {@code limit}, that replaces one of that name. */
+  public StateView<T> withParameter(String name, String value) {
+    encodeText("parameter name", name);
+    encodeText("parameter " + name, value);
+    return new StateView<>(client, selector.withParameter(name, value), valueDecoder);
   }
 
   private <R> CompletableFuture<R> submitQuery(

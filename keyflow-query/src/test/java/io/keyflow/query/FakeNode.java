@@ -7,6 +7,7 @@ import io.keyflow.protocol.NodeAddress;
 import io.keyflow.query.backend.AttemptLocations;
 import io.keyflow.query.backend.BackendReader;
 import io.keyflow.query.backend.QueryBackend;
+import io.keyflow.query.backend.ReadOptions;
 import io.keyflow.query.backend.ReadResult;
 import io.keyflow.query.backend.WitnessedLease;
 import io.keyflow.routing.Endpoint;
@@ -53,6 +54,7 @@ public final class FakeNode implements QueryBackend, AutoCloseable {
   private volatile NodeAddress address;
   private volatile LocationTable table;
   private volatile Consumer<String> readListener = _ -> {};
+  private volatile ReadOptions latestOptions = ReadOptions.NONE;
   private volatile byte[] largeValue = LARGE_VALUE;
   private volatile List<String> viewProblems = List.of();
   private volatile boolean areKeyGroupsArriving;
@@ -261,6 +263,18 @@ public final class FakeNode implements QueryBackend, AutoCloseable {
       }
 
       @Override
+      public boolean read(
+          int viewIndex,
+          int keyGroup,
+          byte[] key,
+          int keyLength,
+          ReadOptions options,
+          ReadResult result) {
+        latestOptions = options;
+        return read(viewIndex, keyGroup, key, keyLength, result);
+      }
+
+      @Override
       public void addPrefetchKey(int viewIndex, int keyGroup, byte[] key, int keyLength) {
         prefetchedKeyCount.incrementAndGet();
       }
@@ -320,6 +334,10 @@ public final class FakeNode implements QueryBackend, AutoCloseable {
 
   public long getPrefetchedKeyCount() {
     return prefetchedKeyCount.get();
+  }
+
+  public ReadOptions getLatestOptions() {
+    return latestOptions;
   }
 
   public int getWatchCount() {

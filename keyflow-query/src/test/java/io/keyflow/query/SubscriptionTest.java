@@ -376,7 +376,10 @@ class SubscriptionTest {
                 "KF.SUBSCRIBE", "k", "large@0123456789abcdef", "cluster", "1"))
         .startsWith("-ERR")
         .contains("first page");
-    assertThat(connection.executeCommand("HGET", "k", "large@0123")).contains("malformed cursor");
+    assertThat(
+            connection.executeCommand("KF.SUBSCRIBE", "k", "large?isolation=saved", "cluster", "1"))
+        .contains("takes neither");
+    assertThat(connection.executeCommand("HGET", "k", "large@")).contains("malformed cursor");
   }
 
   private void subscribeToKey() throws IOException {

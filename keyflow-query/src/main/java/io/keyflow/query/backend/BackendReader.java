@@ -33,9 +33,18 @@ public interface BackendReader extends AutoCloseable {
    */
   default void selectViews(List<String> viewNames) {}
 
-  /** Like {@link #read}, from {@code cursor} if the view is paged. 0 selects the first page. */
-  default boolean readPage(
-      int viewIndex, int keyGroup, byte[] key, int keyLength, long cursor, ReadResult result) {
+  /**
+   * Like the other {@code read}, with options.
+   *
+   * @throws InvalidReadException if the options do not fit the view
+   */
+  default boolean read(
+      int viewIndex,
+      int keyGroup,
+      byte[] key,
+      int keyLength,
+      ReadOptions options,
+      ReadResult result) {
     return read(viewIndex, keyGroup, key, keyLength, result);
   }
 

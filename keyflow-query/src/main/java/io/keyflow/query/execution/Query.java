@@ -2,6 +2,7 @@ package io.keyflow.query.execution;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.keyflow.query.backend.ReadOptions;
 import io.keyflow.routing.KeyGroups;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
@@ -21,8 +22,8 @@ public final class Query {
   private byte[] key = new byte[0];
   private int keyLength;
   private int keyGroup;
-  private long cursor;
-  private @Nullable String keyError;
+  private ReadOptions options = ReadOptions.NONE;
+  private @Nullable String error;
   private int requestBytes;
   private boolean expectsStatus;
   private boolean hasReplyReservation;
@@ -30,15 +31,13 @@ public final class Query {
 
   /** Selects a view, and copies and validates the key at {@code offset}. */
   public void setTarget(int viewIndex, ByteBuf buffer, int offset, int length) {
-    requestedViewIndex = viewIndex;
-    this.viewIndex = viewIndex;
-    cursor = 0;
+    setView(viewIndex);
+    options = ReadOptions.NONE;
     hasReplyReservation = false;
     clientReadingNanos = NO_READING;
     if (length > KeyGroups.MAX_KEY_BYTES) {
       keyLength = 0;
-      keyError =
-          "The key has %d bytes; the limit is %d.".formatted(length, KeyGroups.MAX_KEY_BYTES);
+      error = "The key has %d bytes; the limit is %d.".formatted(length, KeyGroups.MAX_KEY_BYTES);
       return;
     }
     if (key.length < length) {
@@ -47,24 +46,38 @@ public final class Query {
     buffer.getBytes(offset, key, 0, length);
     keyLength = length;
     keyGroup = KeyGroups.getKeyGroup(key, 0, length);
-    keyError = hasUtf8Key() ? null : "The key is not valid UTF-8.";
+    error = hasUtf8Key() ? null : "The key is not valid UTF-8.";
   }
 
-  /** Drops a key array that is too large for reuse. The query then needs a new target. */
+  void setView(int viewIndex) {
+    requestedViewIndex = viewIndex;
+    this.viewIndex = viewIndex;
+  }
+
+  /**
+   * Drops the options, and a key array that is too large for reuse. The query then needs a new
+   * target.
+   */
   void releaseLongKey() {
+    options = ReadOptions.NONE;
     if (key.length > MAX_REUSED_KEY_BYTES) {
       key = new byte[0];
       keyLength = 0;
     }
   }
 
-  /** Selects a later page of a paged view, until the next target. */
-  public void setCursor(long cursor) {
-    this.cursor = cursor;
+  /** Sets the options, until the next target. */
+  public void setOptions(ReadOptions options) {
+    this.options = options;
   }
 
-  public long getCursor() {
-    return cursor;
+  public ReadOptions getOptions() {
+    return options;
+  }
+
+  /** Makes the query invalid, until the next target. */
+  void setError(String message) {
+    error = message;
   }
 
   /**
@@ -105,9 +118,9 @@ public final class Query {
     copy.key = Arrays.copyOf(key, keyLength);
     copy.keyLength = keyLength;
     copy.keyGroup = keyGroup;
-    copy.cursor = cursor;
+    copy.options = options;
     copy.hasReplyReservation = hasReplyReservation;
-    copy.keyError = keyError;
+    copy.error = error;
     copy.setRequest(requestBytes, expectsStatus);
     return copy;
   }
@@ -142,9 +155,9 @@ public final class Query {
     return keyGroup;
   }
 
-  /** Returns why the key is invalid, or null. */
-  public @Nullable String getKeyError() {
-    return keyError;
+  /** Returns why the key or an option is invalid, or null. */
+  public @Nullable String getError() {
+    return error;
   }
 
   public int getRequestBytes() {

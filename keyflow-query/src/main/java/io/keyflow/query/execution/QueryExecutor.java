@@ -1,6 +1,9 @@
 package io.keyflow.query.execution;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
 import io.keyflow.query.backend.BackendReader;
+import io.keyflow.query.backend.InvalidReadException;
 import io.keyflow.query.backend.QueryBackend;
 import io.keyflow.query.backend.ReadPendingException;
 import io.keyflow.query.backend.ReadResult;
@@ -10,6 +13,8 @@ import io.keyflow.routing.NodeStatus;
 import io.keyflow.routing.WorkerLocation;
 import io.netty.buffer.ByteBuf;
 import java.time.Duration;
+import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.zip.CRC32C;
@@ -20,7 +25,7 @@ import org.jspecify.annotations.Nullable;
  * refusal (invariant Q1). The getters describe the latest query. An answer allocates nothing.
  *
  * <p>Thread ownership: the thread that created it, which runs an event loop or belongs to the
- * {@link ReadPool}. Any thread may call {@link #findView}.
+ * {@link ReadPool}. Any thread may call {@link #selectView}.
  */
 public final class QueryExecutor implements QueryResult, AutoCloseable {
   /** Stands for the first view of whichever job runs, which a query without a view name reads. */
@@ -68,16 +73,39 @@ public final class QueryExecutor implements QueryResult, AutoCloseable {
     this.metrics = metrics;
   }
 
+  /** Returns the index of the view named at {@code offset}, or -1. An empty name is the default. */
+  private int findView(ByteBuf buffer, int offset, int length) {
+    return length == 0
+        ? DEFAULT_VIEW_INDEX
+        : catalog.getViews(backend.getViewNames()).findView(buffer, offset, length);
+  }
+
   /**
-   * Returns the index of the view named at {@code offset}, or -1. An empty name is the default. A
-   * {@link PageCursors cursor} may follow the name.
+   * Gives {@code query}, which has its key, the view and the {@linkplain ReadOptionsParser options}
+   * at {@code offset}. It allocates nothing if there are no options.
+   *
+   * @param httpParameters further options, with one character per byte
    */
-  public int findView(ByteBuf buffer, int offset, int lengthWithCursor) {
-    int length = PageCursors.getNameLength(buffer, offset, lengthWithCursor);
-    if (length == 0) {
-      return DEFAULT_VIEW_INDEX;
+  public void selectView(
+      Query query,
+      ByteBuf buffer,
+      int offset,
+      int length,
+      Map<String, List<String>> httpParameters) {
+    int viewIndex = findView(buffer, offset, length);
+    query.setView(viewIndex);
+    if (viewIndex == -1 || !httpParameters.isEmpty()) {
+      int nameLength = ReadOptionsParser.getNameLength(buffer, offset, length);
+      query.setView(findView(buffer, offset, nameLength));
+      try {
+        query.setOptions(
+            ReadOptionsParser.parseOptions(
+                buffer.toString(offset + nameLength, length - nameLength, ISO_8859_1),
+                httpParameters));
+      } catch (InvalidReadException e) {
+        query.setError(Objects.requireNonNull(e.getMessage()));
+      }
     }
-    return catalog.getViews(backend.getViewNames()).findView(buffer, offset, length);
   }
 
   /** Reads the clock, which each read of state also does. Call it after any other work. */
@@ -280,13 +308,11 @@ public final class QueryExecutor implements QueryResult, AutoCloseable {
   }
 
   private @Nullable String findError(Query query) {
-    return resolveView(query) >= 0 ? query.getKeyError() : describeUnknownView();
+    return resolveView(query) >= 0 ? query.getError() : describeUnknownView();
   }
 
   private String describeUnknownView() {
-    return "Unknown view, or a malformed cursor after its name. The job's views are "
-        + backend.getViewNames()
-        + ".";
+    return "Unknown view. The job's views are " + backend.getViewNames() + ".";
   }
 
   /**
@@ -308,12 +334,12 @@ public final class QueryExecutor implements QueryResult, AutoCloseable {
       return reject(Outcome.INVALID, describeUnknownView()); // A deployment has just removed it.
     }
     try {
-      if (!reader.readPage(
+      if (!reader.read(
           backendIndex,
           query.getKeyGroup(),
           query.getKey(),
           query.getKeyLength(),
-          query.getCursor(),
+          query.getOptions(),
           result)) {
         return redirectOrRefuse(query.getKeyGroup());
       }
@@ -323,6 +349,8 @@ public final class QueryExecutor implements QueryResult, AutoCloseable {
     } catch (ReadPendingException e) {
       pendingLoad = e.getLoad();
       return Outcome.FAILED;
+    } catch (InvalidReadException e) {
+      return reject(Outcome.INVALID, Objects.requireNonNull(e.getMessage()));
     } catch (Throwable failure) {
       return reject(
           Outcome.FAILED,

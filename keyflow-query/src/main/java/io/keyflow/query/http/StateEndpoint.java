@@ -6,7 +6,6 @@ import io.keyflow.http.AccessPolicy;
 import io.keyflow.http.ApiResponse;
 import io.keyflow.http.Responses;
 import io.keyflow.query.execution.Outcome;
-import io.keyflow.query.execution.PageCursors;
 import io.keyflow.query.execution.Query;
 import io.keyflow.query.execution.QueryBatch;
 import io.keyflow.query.execution.QueryExecutor;
@@ -19,7 +18,9 @@ import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http.QueryStringDecoder;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** Parses {@code GET /v1/state/{view}/{key}} and builds its responses. */
@@ -47,7 +48,8 @@ final class StateEndpoint {
     var target = RequestTargets.createDecoder(request, ISO_8859_1);
     String rawPath = target.rawPath();
     int separatorIndex = rawPath.indexOf('/', PATH_PREFIX.length());
-    List<String> keys = separatorIndex < 0 ? target.parameters().get("key") : null;
+    Map<String, List<String>> parameters = new LinkedHashMap<>(target.parameters());
+    List<String> keys = parameters.remove("key");
     ByteBuf key;
     if (separatorIndex >= 0) {
       key = decodeBytes(rawPath.substring(separatorIndex + 1));
@@ -63,9 +65,8 @@ final class StateEndpoint {
     }
     ByteBuf view = decodeBytes(rawPath.substring(PATH_PREFIX.length(), separatorIndex));
     Query query = batch.addQuery();
-    query.setTarget(
-        eventLoopExecutor.findView(view, 0, view.readableBytes()), key, 0, key.readableBytes());
-    query.setCursor(PageCursors.parseCursor(view, 0, view.readableBytes()));
+    query.setTarget(QueryExecutor.DEFAULT_VIEW_INDEX, key, 0, key.readableBytes());
+    eventLoopExecutor.selectView(query, view, 0, view.readableBytes(), parameters);
     return null;
   }
 

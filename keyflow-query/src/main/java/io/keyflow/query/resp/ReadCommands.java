@@ -3,13 +3,13 @@ package io.keyflow.query.resp;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.keyflow.query.execution.LocationService;
-import io.keyflow.query.execution.PageCursors;
 import io.keyflow.query.execution.Query;
 import io.keyflow.query.execution.QueryBatch;
 import io.keyflow.query.execution.QueryExecutor;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
+import java.util.Map;
 
 /**
  * Converts the commands that read state to queries, without allocating. Confined to one event loop.
@@ -52,18 +52,18 @@ final class ReadCommands {
     return true;
   }
 
-  /** Selects the key of {@code request}, and the view and the cursor that may follow it. */
+  /** Selects the key of {@code request}, and the view and the options that may follow it. */
   void setTarget(Query query, RespRequest request) {
     ByteBuf buffer = request.getBuffer();
     boolean hasView = request.getArgumentCount() > VIEW_INDEX;
     int viewOffset = hasView ? request.getOffset(VIEW_INDEX) : 0;
     int viewLength = hasView ? request.getLength(VIEW_INDEX) : 0;
     query.setTarget(
-        executor.findView(buffer, viewOffset, viewLength),
+        QueryExecutor.DEFAULT_VIEW_INDEX,
         buffer,
         request.getOffset(KEY_INDEX),
         request.getLength(KEY_INDEX));
-    query.setCursor(PageCursors.parseCursor(buffer, viewOffset, viewLength));
+    executor.selectView(query, buffer, viewOffset, viewLength, Map.of());
   }
 
   /** Returns whether all arguments are keys of one key group. Otherwise writes the error. */

@@ -1,6 +1,7 @@
 package io.keyflow.query.subscription;
 
 import io.keyflow.query.backend.QueryBackend;
+import io.keyflow.query.backend.ReadOptions;
 import io.keyflow.query.execution.ConnectionScheduler;
 import io.keyflow.query.execution.DeferredResult;
 import io.keyflow.query.execution.LocationService;
@@ -112,9 +113,14 @@ public final class SubscriptionRegistry {
   /** Returns the refusal or redirect, or null if this node can serve the subscription. */
   @Nullable QueryResult checkTarget(Query query) {
     QueryExecutor executor = scheduler.getExecutor();
-    if (query.getCursor() != 0) {
+    if (query.getOptions().parameters().containsKey(ReadOptions.CURSOR)) {
       return DeferredResult.ofError(
           Outcome.INVALID, "A subscription follows the first page, so it takes no cursor.");
+    }
+    if (query.getOptions().hasConditions()) {
+      return DeferredResult.ofError(
+          Outcome.INVALID,
+          "A subscription follows the live state, so it takes neither after nor isolation=saved.");
     }
     if (!executor.checkTarget(query)
         && (executor.getOutcome() == Outcome.INVALID
@@ -131,7 +137,7 @@ public final class SubscriptionRegistry {
 
   /** Charges the budget and returns null, or returns the refusal. */
   @Nullable QueryResult chargeBudget(Query query) {
-    return budget.tryAcquire(query.getKeyLength())
+    return budget.tryAcquire(new WatchedKey(query).getSizeBytes())
         ? null
         : DeferredResult.ofError(
             Outcome.OVERLOADED,
@@ -156,7 +162,7 @@ public final class SubscriptionRegistry {
 
   void removeSubscription(Subscription subscription) {
     WatchedKey key = subscription.target;
-    budget.release(key.key.length);
+    budget.release(key.getSizeBytes());
     refusedSubscriptions.remove(subscription);
     failedSubscriptions.remove(subscription);
     polledSubscriptions.remove(subscription);

@@ -5,12 +5,15 @@ import io.keyflow.operators.call.HeapExhaustion;
 import io.keyflow.operators.view.ViewPrefetcher;
 import io.keyflow.operators.view.ViewReader;
 import io.keyflow.query.backend.BackendReader;
+import io.keyflow.query.backend.InvalidReadException;
+import io.keyflow.query.backend.ReadOptions;
 import io.keyflow.query.backend.ReadResult;
 import io.keyflow.query.backend.ReadSizeExceededException;
 import io.keyflow.worker.serving.ServingState.Ownership;
 import io.keyflow.worker.shuffle.TaskPartitioner;
 import java.lang.invoke.VarHandle;
 import java.util.ArrayList;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.OptionalInt;
 import org.jspecify.annotations.Nullable;
@@ -61,15 +64,23 @@ final class LeasedStateReader implements BackendReader {
 
   @Override
   public boolean read(int viewIndex, int keyGroup, byte[] key, int keyLength, ReadResult result) {
-    return readPage(viewIndex, keyGroup, key, keyLength, 0, result);
+    return read(viewIndex, keyGroup, key, keyLength, ReadOptions.NONE, result);
   }
 
   @Override
-  public boolean readPage(
-      int viewIndex, int keyGroup, byte[] key, int keyLength, long cursor, ReadResult result) {
+  public boolean read(
+      int viewIndex,
+      int keyGroup,
+      byte[] key,
+      int keyLength,
+      ReadOptions options,
+      ReadResult result) {
+    if (options.hasConditions()) {
+      throw new InvalidReadException("This worker supports neither after nor isolation=saved.");
+    }
     ViewRoute route = findRoute(viewIndex);
     boolean answered =
-        route != null && readIfOwner(route, keyGroup, key, keyLength, cursor, result);
+        route != null && readIfOwner(route, keyGroup, key, keyLength, options, result);
     serving.countQuery(answered);
     return answered;
   }
@@ -183,19 +194,44 @@ final class LeasedStateReader implements BackendReader {
    * A thread that this one starts later must not inherit the job's class loader, and so keep it.
    */
   private static ViewReader.Result readView(
-      ViewRoute route, ViewReader reader, int keyGroup, byte[] key, int keyLength, long cursor) {
+      ViewRoute route,
+      ViewReader reader,
+      int keyGroup,
+      byte[] key,
+      int keyLength,
+      ReadOptions options) {
     Thread thread = Thread.currentThread();
     ClassLoader previous = thread.getContextClassLoader();
     thread.setContextClassLoader(route.views.stages().getCode().classLoader());
     try {
-      return reader.readPage(route.indexInStage, keyGroup, key, keyLength, cursor);
+      return reader.readPage(
+          route.indexInStage,
+          keyGroup,
+          key,
+          keyLength,
+          parseCursor(options.parameters().getOrDefault(ReadOptions.CURSOR, "")));
     } finally {
       thread.setContextClassLoader(previous);
     }
   }
 
+  private static long parseCursor(String cursor) {
+    if (cursor.isEmpty()) {
+      return 0;
+    }
+    if (cursor.length() != 2 * Long.BYTES || !cursor.chars().allMatch(HexFormat::isHexDigit)) {
+      throw new InvalidReadException("The view's name has a malformed cursor.");
+    }
+    return HexFormat.fromHexDigitsToLong(cursor);
+  }
+
   private boolean readIfOwner(
-      ViewRoute route, int keyGroup, byte[] key, int keyLength, long cursor, ReadResult result) {
+      ViewRoute route,
+      int keyGroup,
+      byte[] key,
+      int keyLength,
+      ReadOptions options,
+      ReadResult result) {
     Ownership ownership = serving.getOwnership();
     if (!ownership.keyGroups().get(keyGroup)
         || !(ownership.isCaughtUp()
@@ -211,7 +247,7 @@ final class LeasedStateReader implements BackendReader {
             : getUnchangedReadUpToNanos(route, keyGroup);
     ViewReader.Result outcome;
     try {
-      outcome = readView(route, reader, keyGroup, key, keyLength, cursor);
+      outcome = readView(route, reader, keyGroup, key, keyLength, options);
     } catch (OutOfMemoryError e) {
       HeapExhaustion.haltIfPermanent(e);
       throw e;

@@ -1,0 +1,44 @@
+package io.keyflow.query.backend;
+
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * What a read specifies besides its view and key.
+ *
+ * @param parameters the view's parameters, including a page's {@link #CURSOR}, in the order of
+ *     their names
+ * @param positions the records that the answer must reflect (Q5)
+ * @param isSaved whether a saved checkpoint must contain the answer (Q6)
+ * @param timeout bounds the wait for those two conditions
+ */
+public record ReadOptions(
+    Map<String, String> parameters,
+    List<InputPosition> positions,
+    boolean isSaved,
+    Duration timeout) {
+  public static final String CURSOR = "cursor";
+  public static final ReadOptions NONE =
+      new ReadOptions(Map.of(), List.of(), false, Duration.ofSeconds(5));
+
+  private static final int OBJECT_BYTES_PER_VALUE = 128;
+
+  /** Returns whether the read waits for a position or a saved checkpoint. */
+  public boolean hasConditions() {
+    return isSaved || !positions.isEmpty();
+  }
+
+  /** Returns the heap that these options retain beyond {@link #NONE}. */
+  public long estimateHeapBytes() {
+    long charCount = 0;
+    for (var parameter : parameters.entrySet()) {
+      charCount += parameter.getKey().length() + parameter.getValue().length();
+    }
+    for (InputPosition position : positions) {
+      charCount += position.source().length() + position.partition().length();
+    }
+    return Character.BYTES * charCount
+        + (long) OBJECT_BYTES_PER_VALUE * (parameters.size() + positions.size());
+  }
+}
