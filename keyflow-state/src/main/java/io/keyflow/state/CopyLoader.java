@@ -19,12 +19,17 @@ public interface CopyLoader {
       long checkpointId, List<DetachedKeyGroup> copies, InputStream blocks, int[] sizesBytes);
 
   /**
-   * Does a bounded step of the compaction and the relocation that a store does for its own key
-   * groups.
+   * Does a bounded step of the compaction that a store does for its own key groups.
    *
    * @return the cost as a number of copied bytes, which is 0 if the copy needs no further step
    */
-  long maintainCopy(DetachedKeyGroup copy);
+  long compactCopy(DetachedKeyGroup copy);
+
+  /**
+   * Like {@link #compactCopy}, for moving the copy out of sparsely used pages. The cost depends on
+   * the process's other stores, so it must not decide when a copy is compacted.
+   */
+  long relocateCopy(DetachedKeyGroup copy);
 
   /**
    * Frees the applied deltas up to {@code checkpointId}, and keeps later ones. With them, a store

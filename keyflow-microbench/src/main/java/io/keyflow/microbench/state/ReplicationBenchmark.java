@@ -118,7 +118,7 @@ public final class ReplicationBenchmark {
 
   private void maintainCopies() {
     for (int index = 0; index < copies.size(); ) {
-      if (loader.maintainCopy(copies.get(index)) == 0) {
+      if (loader.compactCopy(copies.get(index)) + loader.relocateCopy(copies.get(index)) == 0) {
         index++;
       }
     }

@@ -59,11 +59,14 @@ final class LiveCopyLoader implements CopyLoader {
   }
 
   @Override
-  public long maintainCopy(DetachedKeyGroup copy) {
+  public long compactCopy(DetachedKeyGroup copy) {
     KeyGroup group = ((RestoredKeyGroup) copy).getGroup();
-    if (Compaction.exceedsBackgroundThreshold(group)) {
-      return Compaction.compactChunk(group);
-    }
+    return Compaction.exceedsBackgroundThreshold(group) ? Compaction.compactChunk(group) : 0;
+  }
+
+  @Override
+  public long relocateCopy(DetachedKeyGroup copy) {
+    KeyGroup group = ((RestoredKeyGroup) copy).getGroup();
     long relocationLimit = ResidentReserve.INSTANCE.getRelocationLimit();
     return relocationLimit == Long.MAX_VALUE ? 0 : group.relocateMemory(relocationLimit);
   }

@@ -18,6 +18,7 @@ final class EntryArena {
   private static final int MIN_ENTRIES_PER_ROUNDED_CHUNK = 8;
 
   private static final int MAX_RELOCATED_BYTES = 1 << 20;
+  private static final int MAX_REUSABLE_ENTRY_COUNT = 1024;
   private static final int ALIGNMENT = 1 << Entry.ALIGNMENT_BITS;
 
   /** Redirects the references to an entry that has been copied. */
@@ -34,8 +35,10 @@ final class EntryArena {
   private long allocatedBytes;
   private long expectedBytes;
 
-  /** The top of a stack of freed entries, which is discarded whenever a chunk moves or is freed. */
+  /** The top of a stack of freed entries, which is discarded whenever a chunk is evacuated. */
   private long reusableEntry = Memory.NULL;
+
+  private int reusableEntryCount;
 
   /** Allocates an entry of at least {@code minSize} bytes, and sets only its size field. */
   long allocateEntry(int minSize) {
@@ -43,6 +46,7 @@ final class EntryArena {
     long entry = reusableEntry;
     if (entry != Memory.NULL && Entry.getSize(entry) == -size) {
       reusableEntry = Memory.getLong(entry + Entry.FIRST_WORD_OFFSET);
+      reusableEntryCount--;
       freedBytes -= size;
     } else {
       if (size > limit - position) {
@@ -68,8 +72,11 @@ final class EntryArena {
 
   /** Lets an allocation of the same size take a freed entry, which then needs no compaction. */
   void allowReuse(long freedEntry) {
-    Memory.putLong(freedEntry + Entry.FIRST_WORD_OFFSET, reusableEntry);
-    reusableEntry = freedEntry;
+    if (reusableEntryCount < MAX_REUSABLE_ENTRY_COUNT) {
+      Memory.putLong(freedEntry + Entry.FIRST_WORD_OFFSET, reusableEntry);
+      reusableEntry = freedEntry;
+      reusableEntryCount++;
+    }
   }
 
   /** Sizes new chunks as if the arena already held {@code bytes}. */
@@ -102,7 +109,7 @@ final class EntryArena {
    * @param mover moves a live entry: allocates a new one and frees the old one
    */
   long evacuateOldestChunk(LongConsumer mover) {
-    reusableEntry = Memory.NULL;
+    discardReusableEntries();
     if (fullChunks.getSize() == 0) {
       closeChunk();
     }
@@ -119,11 +126,11 @@ final class EntryArena {
 
   /**
    * Reallocates a bounded number of the chunks from {@code relocationLimit} up, keeping the order
-   * and offsets of their entries, and returns the bytes copied.
+   * and offsets of their entries, and returns the bytes copied. Other stores of the process decide
+   * when this runs, so it must not affect the order of later entries either.
    */
   long relocateChunks(long relocationLimit, MoveListener listener) {
     long copiedBytes = 0;
-    reusableEntry = Memory.NULL;
     fullChunks.addLast(start, position, limit);
     // Each chunk becomes the open one in turn, and the one that was open comes last.
     for (int remaining = fullChunks.getSize(); remaining > 0; remaining--) {
@@ -146,7 +153,7 @@ final class EntryArena {
     while (fullChunks.getSize() > 0) {
       freeOldestChunk();
     }
-    reusableEntry = Memory.NULL;
+    discardReusableEntries();
     liveBytes = 0;
     freedBytes = 0;
   }
@@ -207,11 +214,31 @@ final class EntryArena {
           Memory.copyBytes(entry, entry + distance, Entry.getSize(entry));
           listener.onEntryMoved(entry, entry + distance);
         });
+    redirectReusableEntries(distance);
     Allocator.INSTANCE.freeChunk(start, size);
     start += distance;
     position += distance;
     limit += distance;
     return true;
+  }
+
+  /** Redirects the stack's links into the open chunk to its copy at {@code distance}. */
+  private void redirectReusableEntries(long distance) {
+    reusableEntry = redirectAddress(reusableEntry, distance);
+    for (long entry = reusableEntry; entry != Memory.NULL; ) {
+      long linkAddress = entry + Entry.FIRST_WORD_OFFSET;
+      entry = redirectAddress(Memory.getLong(linkAddress), distance);
+      Memory.putLong(linkAddress, entry);
+    }
+  }
+
+  private long redirectAddress(long address, long distance) {
+    return address >= start && address < position ? address + distance : address;
+  }
+
+  private void discardReusableEntries() {
+    reusableEntry = Memory.NULL;
+    reusableEntryCount = 0;
   }
 
   private static void visitRange(long start, long end, LongConsumer consumer) {

@@ -90,6 +90,7 @@ final class BackupLog {
         targets,
         new ByteArrayInputStream(bytes.toByteArray()),
         sizes.build().toArray());
-    targets.forEach(loader::maintainCopy);
+    targets.forEach(loader::compactCopy);
+    targets.forEach(loader::relocateCopy);
   }
 }

@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
@@ -121,11 +122,21 @@ class RandomSimulationTest {
     assertThat(counts.get(ReplicationCase.FALLBACK)).isGreaterThan(SEED_COUNT / 10);
   }
 
+  /** The runs are concurrent, so that state which the process shares differs between them. */
   @Test
   @Tag("long")
   void reproducesRunFromItsSeed() {
-    for (long seed = 0; seed < 30; seed++) {
-      assertThat(recordTrace(seed)).as("the trace of seed %d", seed).isEqualTo(recordTrace(seed));
+    LongStream.range(0, 30).parallel().forEach(RandomSimulationTest::assertReproducible);
+  }
+
+  /** Names the first different line, since a trace has thousands. */
+  static void assertReproducible(long seed) {
+    List<String> expected = recordTrace(seed);
+    List<String> actual = recordTrace(seed);
+    for (int index = 0; index < expected.size(); index++) {
+      assertThat(actual.get(index))
+          .as("line %d of the trace of seed %d", index, seed)
+          .isEqualTo(expected.get(index));
     }
   }
 

@@ -11,6 +11,7 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collections;
 import java.util.List;
+import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,7 +20,7 @@ import org.jspecify.annotations.Nullable;
  * <p>Thread ownership: the transfer thread.
  */
 final class KeyGroupCopies {
-  /** One call of {@link #maintainCopies} takes 1 to 4 ms, in proportion to the number of copies. */
+  /** One step of a round takes 1 to 4 ms, in proportion to the number of copies. */
   private static final long MAINTENANCE_BYTES_PER_COPY = 8 << 10;
 
   private static final long MIN_MAINTENANCE_BYTES = 2 << 20;
@@ -31,7 +32,8 @@ final class KeyGroupCopies {
     final CopyLoader loader;
     final BitSet keyGroups = new BitSet();
     private final @Nullable DetachedKeyGroup[] copies = new DetachedKeyGroup[KeyGroups.COUNT];
-    private int nextMaintainedKeyGroup;
+    private int nextCompactedKeyGroup;
+    private int nextRelocatedKeyGroup;
 
     Stage(CopyLoader loader) {
       this.loader = loader;
@@ -60,7 +62,13 @@ final class KeyGroupCopies {
     }
 
     void maintainCopies() {
-      int keyGroup = keyGroups.nextSetBit(nextMaintainedKeyGroup);
+      nextCompactedKeyGroup = continueRound(nextCompactedKeyGroup, loader::compactCopy);
+      nextRelocatedKeyGroup = continueRound(nextRelocatedKeyGroup, loader::relocateCopy);
+    }
+
+    /** Runs {@code step} on the copies within a budget, and returns the next key group. */
+    private int continueRound(int firstKeyGroup, ToLongFunction<DetachedKeyGroup> step) {
+      int keyGroup = keyGroups.nextSetBit(firstKeyGroup);
       long budgetBytes =
           Math.clamp(
               keyGroups.cardinality() * MAINTENANCE_BYTES_PER_COPY,
@@ -69,14 +77,14 @@ final class KeyGroupCopies {
       long costBytes = 0;
       for (int count = 0;
           keyGroup >= 0 && count < MAX_MAINTAINED_COPY_COUNT && costBytes < budgetBytes; ) {
-        long stepBytes = loader.maintainCopy(getCopy(keyGroup));
+        long stepBytes = step.applyAsLong(getCopy(keyGroup));
         costBytes += stepBytes;
         if (stepBytes == 0) {
           keyGroup = keyGroups.nextSetBit(keyGroup + 1);
           count++;
         }
       }
-      nextMaintainedKeyGroup = Math.max(0, keyGroup);
+      return Math.max(0, keyGroup);
     }
   }
 

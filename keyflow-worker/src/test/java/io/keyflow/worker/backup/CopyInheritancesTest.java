@@ -69,7 +69,12 @@ class CopyInheritancesTest {
     }
 
     @Override
-    public long maintainCopy(DetachedKeyGroup copy) {
+    public long compactCopy(DetachedKeyGroup copy) {
+      return 0;
+    }
+
+    @Override
+    public long relocateCopy(DetachedKeyGroup copy) {
       return 0;
     }
   }
