@@ -19,7 +19,7 @@ def read_processes(log_directory):
             fields = Path(f"/proc/{process_id}/stat").read_text().rpartition(")")[2].split()
         except (OSError, ValueError):
             continue  # The process has ended or is being started.
-        if process_id != os.getpid():
+        if pid_file.stem not in ("usage", "recoveries"):
             processes[process_id] = int(fields[11]) + int(fields[12]), int(fields[21]) * PAGE_BYTES
     return processes
 

@@ -58,7 +58,7 @@ def main():
             if measured["start_millis"] <= cut["return_time_ms"] < measured["end_millis"]]
     cuts.sort(key=lambda cut: cut["return_time_ms"])
     for cut in cuts:
-        print("cut:", *(f"{name}={value}" for name, value in cut.items() if value is not None), flush=True)
+        print("cut:", *(f"{name}={value}" for name, value in cut.items() if isinstance(value, (str, int))), flush=True)
     if any("error" in cut for cut in cuts):
         return "The time of a cut is unknown. Remove its line from cuts.jsonl, and give it with --fault-at."
     event_files = sorted(options.directory.glob("*/*/events.jsonl*"))

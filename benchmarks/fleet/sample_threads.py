@@ -8,6 +8,10 @@ from collections import defaultdict
 from pathlib import Path
 
 
+def read_thread_kind(task):
+    return re.sub(r"[-#]*\d+\b", "", (task / "comm").read_text().strip().replace("C1 ", "C1_").replace("C2 ", "C2_"))
+
+
 def read_threads(process_ids):
     """Returns (name, [run ms, ms of waiting for a core, run count, wake-up count]) by thread ID."""
     threads = {}
@@ -15,7 +19,7 @@ def read_threads(process_ids):
         try:
             run_nanos, wait_nanos, run_count = map(int, (task / "schedstat").read_text().split())
             wake_up_count = int(re.search(r"^voluntary_ctxt_switches:\s*(\d+)", (task / "status").read_text(), re.M)[1])
-            name = re.sub(r"[-#]*\d+\b", "", (task / "comm").read_text().strip().replace("C1 ", "C1_").replace("C2 ", "C2_"))
+            name = read_thread_kind(task)
         except OSError:
             continue  # The thread has ended.
         threads[task.name] = name, [run_nanos / 1e6, wait_nanos / 1e6, run_count, wake_up_count]
@@ -26,7 +30,7 @@ def main():
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--seconds", type=float, default=10)
     seconds = parser.parse_args().seconds
-    process_ids = [file.read_text().strip() for file in Path(os.environ["LOG_DIRECTORY"]).glob("*.pid") if file.stem != "usage"]
+    process_ids = [file.read_text().strip() for file in Path(os.environ["LOG_DIRECTORY"]).glob("*.pid") if file.stem not in ("usage", "recoveries")]
     before = read_threads(process_ids)
     time.sleep(seconds)
     totals = defaultdict(lambda: [0, 0, 0, 0])

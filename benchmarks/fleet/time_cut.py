@@ -86,7 +86,7 @@ def measure_cut(probe_socket, hosts):
     first_lost = min(max(sequences) for sequences in answered.values()) + len(hosts)
     return {"time_ms": round(send_times_ms[first_lost] + load_offset_ms),
             "last_reply_ms": round(send_times_ms[max(replies)] + load_offset_ms),
-            "max_clock_offset_ms": round(max(abs(offset_ms - load_offset_ms) for offset_ms in offsets_ms.values()))}
+            "clock_offsets_ms": {host: round(offset_ms - load_offset_ms) for host, offset_ms in offsets_ms.items()}}
 
 
 def main():
