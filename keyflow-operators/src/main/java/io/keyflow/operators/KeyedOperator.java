@@ -3,6 +3,7 @@ package io.keyflow.operators;
 import io.keyflow.operators.call.CallGuard;
 import io.keyflow.operators.call.CallTimeoutException;
 import io.keyflow.operators.held.HeldEvents;
+import io.keyflow.operators.index.StageIndexes;
 import io.keyflow.operators.view.ViewReader;
 import io.keyflow.state.BarrierSnapshot;
 import io.keyflow.state.DetachedKeyGroup;
@@ -35,6 +36,8 @@ public interface KeyedOperator extends AutoCloseable {
   int processBatch(byte[] batch, int start, int end);
 
   HeldEvents getHeldEvents();
+
+  StageIndexes getIndexes();
 
   /**
    * Completes an abandoned call as a failed one, on the thread that takes over.

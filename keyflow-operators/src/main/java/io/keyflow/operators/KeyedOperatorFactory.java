@@ -66,7 +66,7 @@ public final class KeyedOperatorFactory<O> {
   public KeyedOperator takeOver(
       KeyedOperator previous, OperatorOutput<O> output, CallGuard guard, String jobFingerprint) {
     KeyedStore store = stores.takeOver(((StageOperator<?>) previous).getStore());
-    return new StageOperator<>(stage, slots, store, output, guard, jobFingerprint);
+    return new StageOperator<>(stage, schema, slots, store, output, guard, jobFingerprint);
   }
 
   /**
@@ -93,7 +93,8 @@ public final class KeyedOperatorFactory<O> {
    */
   public KeyedOperator createOperator(
       OperatorOutput<O> output, CallGuard guard, String jobFingerprint) {
-    return new StageOperator<>(stage, slots, stores.createStore(), output, guard, jobFingerprint);
+    return new StageOperator<>(
+        stage, schema, slots, stores.createStore(), output, guard, jobFingerprint);
   }
 
   /**

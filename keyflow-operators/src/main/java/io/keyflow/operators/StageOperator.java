@@ -2,6 +2,7 @@ package io.keyflow.operators;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.keyflow.api.evolution.StageSchema;
 import io.keyflow.api.graph.StageNode;
 import io.keyflow.api.time.TimeDomain;
 import io.keyflow.operators.call.CallGuard;
@@ -13,6 +14,7 @@ import io.keyflow.operators.call.TimerLoopDetector;
 import io.keyflow.operators.held.HeldEvents;
 import io.keyflow.operators.held.HeldItem;
 import io.keyflow.operators.held.HeldKeys;
+import io.keyflow.operators.index.StageIndexes;
 import io.keyflow.operators.record.InputMatcher;
 import io.keyflow.operators.record.OperatorOutput;
 import io.keyflow.operators.record.RecordLayout;
@@ -46,6 +48,7 @@ public final class StageOperator<O> implements KeyedOperator {
   private final InputMatcher inputs;
   private final KeyedStore store;
   private final HeldKeys<O> heldKeys;
+  private final StageIndexes indexes;
   private final @Nullable MapLookahead mapLookahead;
   private final int[] keyHashes = new int[KeyedStore.PREFETCH_BATCH_SIZE];
   private final TimerLoopDetector timerLoops = new TimerLoopDetector();
@@ -66,6 +69,7 @@ public final class StageOperator<O> implements KeyedOperator {
 
   StageOperator(
       StageNode<O> stage,
+      StageSchema schema,
       StateSlots slots,
       KeyedStore store,
       OperatorOutput<O> output,
@@ -79,6 +83,7 @@ public final class StageOperator<O> implements KeyedOperator {
     resetCaller(null);
     mapLookahead = MapLookahead.createIfNeeded(stage, slots, store);
     heldKeys = new HeldKeys<>(stage, this, store, jobFingerprint);
+    indexes = new StageIndexes(stage, schema, this, store, jobFingerprint);
   }
 
   @Override
@@ -92,6 +97,11 @@ public final class StageOperator<O> implements KeyedOperator {
   @Override
   public HeldEvents getHeldEvents() {
     return heldKeys;
+  }
+
+  @Override
+  public StageIndexes getIndexes() {
+    return indexes;
   }
 
   @Override
@@ -115,7 +125,7 @@ public final class StageOperator<O> implements KeyedOperator {
       heldKeys.holdKey(key, heldKeys.copyEvent(batch, currentRecordStart), failure);
       return currentRecordStart + RecordLayout.getRecordSize(batch, currentRecordStart);
     }
-    if (!heldKeys.failCallInProgress(failure)) {
+    if (!heldKeys.failCallInProgress(failure) && !indexes.failCallInProgress(key.text(), failure)) {
       TimeDomain domain = isEventTimeTimer ? TimeDomain.EVENT_TIME : TimeDomain.PROCESSING_TIME;
       heldKeys.holdKey(key, new HeldItem.Timer(domain, currentTimerTimestamp), failure);
     }
@@ -305,7 +315,7 @@ public final class StageOperator<O> implements KeyedOperator {
 
   @Override
   public ViewReader createViewReader() {
-    return new StageViewReader(stage, slots, store.createReader());
+    return new StageViewReader(stage, slots, indexes, store.createReader());
   }
 
   @Override

@@ -3,6 +3,7 @@ package io.keyflow.operators;
 import io.keyflow.api.evolution.MapKeyConverter;
 import io.keyflow.api.evolution.StageSchema;
 import io.keyflow.api.evolution.StateSchema;
+import io.keyflow.api.graph.IndexNode;
 import io.keyflow.state.StateLayout;
 import java.time.Duration;
 import java.util.concurrent.TimeUnit;
@@ -17,7 +18,9 @@ final class StateLayouts {
         schema.states().stream().map(StateLayouts::createSlot).toList(),
         timeToLive == null
             ? StateLayout.NO_TTL
-            : Math.max(1, TimeUnit.MILLISECONDS.convert(timeToLive)));
+            : Math.max(1, TimeUnit.MILLISECONDS.convert(timeToLive)),
+        schema.states().stream()
+            .anyMatch(state -> !state.isDropped() && IndexNode.isGeneratedName(state.name())));
   }
 
   private static StateLayout.Slot createSlot(StateSchema state) {

@@ -12,8 +12,11 @@ import org.jspecify.annotations.Nullable;
  * slots}.
  *
  * @param ttlMillis the source time after its last change at which a key expires, or {@link #NO_TTL}
+ * @param isExpiryLogged whether only the start of a transaction expires a key, and tells {@link
+ *     io.keyflow.state.store.KeyTransaction#setExpiryListener} first. Readers see the key until
+ *     then
  */
-public record StateLayout(List<Slot> slots, long ttlMillis) {
+public record StateLayout(List<Slot> slots, long ttlMillis, boolean isExpiryLogged) {
   public static final long NO_TTL = 0;
 
   public StateLayout {
@@ -26,6 +29,10 @@ public record StateLayout(List<Slot> slots, long ttlMillis) {
     if (ttlMillis < 0) {
       throw new IllegalArgumentException("ttlMillis must not be negative, but is " + ttlMillis);
     }
+  }
+
+  public StateLayout(List<Slot> slots, long ttlMillis) {
+    this(slots, ttlMillis, false);
   }
 
   public boolean hasTtl() {

@@ -13,6 +13,7 @@ public final class HarnessCheckpoint {
   final JobSchema schema;
   final Map<String, byte[]> blocksByStage;
   final Set<String> stagesWithHeldEvents;
+  final Map<String, List<String>> filledIndexesByStage;
   final Map<String, Long> sourceWatermarks;
   final long timeMillis;
   final List<RecordRouter.SinkRecord> outputRecords;
@@ -28,6 +29,8 @@ public final class HarnessCheckpoint {
     this.schema = schema;
     this.blocksByStage =
         stages.stream().collect(toMap(StageRunner::getName, StageRunner::takeSnapshot));
+    this.filledIndexesByStage =
+        stages.stream().collect(toMap(StageRunner::getName, StageRunner::listFilledIndexes));
     this.stagesWithHeldEvents =
         stages.stream()
             .filter(stage -> !stage.listFailedItems().isEmpty())

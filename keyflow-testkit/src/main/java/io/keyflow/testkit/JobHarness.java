@@ -16,6 +16,7 @@ import io.keyflow.api.evolution.JobSchema;
 import io.keyflow.api.evolution.Removals;
 import io.keyflow.api.format.TopicRecord;
 import io.keyflow.api.graph.Edge;
+import io.keyflow.api.graph.IndexNode;
 import io.keyflow.api.graph.JobGraph;
 import io.keyflow.api.graph.KeyedEdge;
 import io.keyflow.api.graph.SinkNode;
@@ -313,7 +314,9 @@ public final class JobHarness implements AutoCloseable {
     for (int index = 0; index < stages.size(); index++) {
       StageRunner<?> stage = stages.get(index);
       stage.restoreSnapshot(
-          schema.stages().get(index), checkpoint.blocksByStage.get(stage.getName()));
+          schema.stages().get(index),
+          checkpoint.blocksByStage.get(stage.getName()),
+          checkpoint.filledIndexesByStage.getOrDefault(stage.getName(), List.of()));
     }
     sourceWatermarks.replaceAll(
         (name, _) -> checkpoint.sourceWatermarks.getOrDefault(name, Long.MIN_VALUE));
@@ -400,6 +403,20 @@ public final class JobHarness implements AutoCloseable {
     }
     // No key expires before a timer that is due, of its own stage or of an earlier one.
     stages.forEach(stage -> stage.expireKeys(timeMillis));
+    for (int index = 0; index < stages.size(); index++) {
+      updateIndexes(graph.stages().get(index), stages.get(index));
+    }
+  }
+
+  /** Applies the removals of a stage's expired keys to its indexes. */
+  private void updateIndexes(StageNode<?> primary, StageRunner<?> runner) {
+    for (IndexNode<?, ?> index : primary.indexes()) {
+      var edge =
+          (KeyedEdge<?, ?>) primary.outputs().get(primary.getIndexEdgePosition(index.ordinal()));
+      StageRunner<?> generated = stages.get(edge.stageIndex());
+      generated.runUntilIdle(Long.MIN_VALUE, timeMillis);
+      generated.setIndexReadable(!runner.listFilledIndexes().isEmpty());
+    }
   }
 
   private void throwFirstFailure() {

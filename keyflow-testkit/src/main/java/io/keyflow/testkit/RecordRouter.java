@@ -6,6 +6,7 @@ import io.keyflow.api.codec.ByteWriter;
 import io.keyflow.api.codec.DecodeException;
 import io.keyflow.api.format.TopicRecord;
 import io.keyflow.api.graph.Edge;
+import io.keyflow.api.graph.IndexNode;
 import io.keyflow.api.graph.JobGraph;
 import io.keyflow.api.graph.KeyedEdge;
 import io.keyflow.api.graph.SinkEdge;
@@ -122,6 +123,15 @@ final class RecordRouter {
       }
 
       @Override
+      @SuppressWarnings("unchecked")
+      public void emitIndexUpdate(
+          int edgePosition, IndexNode.Update update, RecordMetadata metadata) {
+        createKeyedWriter(
+                (KeyedEdge<O, IndexNode.Update>) stage.outputs().get(edgePosition), metadata)
+            .accept(update);
+      }
+
+      @Override
       public void rejectEvent(
           String key, RejectedEvent event, String cause, RecordMetadata metadata) {
         rejectedRecords.add(new RejectedRecord(new String(event.json(), UTF_8), cause));
@@ -173,15 +183,15 @@ final class RecordRouter {
   private <I, T> void sendOverEdge(I event, Edge<I, T> edge, RecordMetadata metadata) {
     Consumer<T> destination =
         switch (edge) {
-          case KeyedEdge<I, T> keyedEdge ->
-              new KeyedEdgeWriter<>(
-                  keyedEdge,
-                  () -> inputBatches.get(keyedEdge.stageIndex()),
-                  () -> metadata,
-                  (_, _, _) -> KEY_GROUP);
+          case KeyedEdge<I, T> keyedEdge -> createKeyedWriter(keyedEdge, metadata);
           case SinkEdge<I, T> sinkEdge -> createSinkWriter(sinkEdge);
         };
     edge.transform().bind(destination).accept(event);
+  }
+
+  private <T> Consumer<T> createKeyedWriter(KeyedEdge<?, T> edge, RecordMetadata metadata) {
+    return new KeyedEdgeWriter<>(
+        edge, () -> inputBatches.get(edge.stageIndex()), () -> metadata, (_, _, _) -> KEY_GROUP);
   }
 
   private <T> Consumer<T> createSinkWriter(SinkEdge<?, T> edge) {

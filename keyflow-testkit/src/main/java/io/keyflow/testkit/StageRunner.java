@@ -13,12 +13,14 @@ import io.keyflow.operators.KeyedOperatorFactory;
 import io.keyflow.operators.call.CallGuard;
 import io.keyflow.operators.held.HeldEventDescription;
 import io.keyflow.operators.held.HeldEvents;
+import io.keyflow.operators.index.StageIndexes;
 import io.keyflow.operators.record.OperatorOutput;
 import io.keyflow.operators.view.ViewReader;
 import io.keyflow.state.DetachedKeyGroup;
 import io.keyflow.state.SnapshotMode;
 import io.keyflow.state.StateSnapshot;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
@@ -41,7 +43,8 @@ final class StageRunner<O> implements AutoCloseable {
     this.output = router.createOutput(stage);
     this.jobFingerprint = jobFingerprint;
     createOperator(StageSchema.of(stage));
-    restoreSnapshot(schema, null);
+    restoreSnapshot(schema, null, operator.getIndexes().getDefinitionIds());
+    setIndexReadable(true);
   }
 
   /**
@@ -63,6 +66,7 @@ final class StageRunner<O> implements AutoCloseable {
       hasWork =
           !operator.fireTimers()
               || getHeldEvents().applyNextItem() != HeldEvents.Outcome.IDLE
+              || operator.getIndexes().runFillStep()
               || operator.runMaintenance();
     }
   }
@@ -74,6 +78,23 @@ final class StageRunner<O> implements AutoCloseable {
   /** Expires the keys whose TTL has ended by {@code timeMillis}. */
   void expireKeys(long timeMillis) {
     operator.advanceSourceTime(timeMillis);
+    if (!stage.indexes().isEmpty()) {
+      operator.getIndexes().forceSweep();
+      boolean hasWork = true;
+      while (hasWork) {
+        hasWork = operator.getIndexes().runSweepStep();
+      }
+    }
+  }
+
+  /** Returns the definition IDs of this stage's indexes, or none while it has yet to fill them. */
+  List<String> listFilledIndexes() {
+    StageIndexes indexes = operator.getIndexes();
+    return indexes.getUnfilledKeyGroups().isEmpty() ? indexes.getDefinitionIds() : List.of();
+  }
+
+  void setIndexReadable(boolean isReadable) {
+    operator.getIndexes().setReadable(isReadable);
   }
 
   long getNextProcessingTimerMillis() {
@@ -104,7 +125,11 @@ final class StageRunner<O> implements AutoCloseable {
           Optional.of(new String(viewReader.getJsonArray(), 0, viewReader.getJsonLength(), UTF_8));
       case ABSENT -> Optional.empty();
       case TOO_LARGE -> throw new IllegalStateException("The harness sets no size limit");
-      case NOT_OWNED, BUSY -> throw new IllegalStateException("The harness is closed");
+      case NOT_OWNED, BUSY ->
+          throw new IllegalStateException(
+              operator.getIndexes().isReadable()
+                  ? "The harness is closed"
+                  : "The index is not filled, since an index function has failed");
     };
   }
 
@@ -117,7 +142,8 @@ final class StageRunner<O> implements AutoCloseable {
   }
 
   /** {@code block} is null for a stage that the checkpoint lacks. */
-  void restoreSnapshot(StageSchema restoredSchema, byte @Nullable [] block) {
+  void restoreSnapshot(
+      StageSchema restoredSchema, byte @Nullable [] block, List<String> filledIndexes) {
     // Equal schemas can differ in the renames that they declare.
     if (!Arrays.equals(encodeSchema(restoredSchema), encodeSchema(schema))) {
       operator.close();
@@ -131,6 +157,14 @@ final class StageRunner<O> implements AutoCloseable {
       operator.dropKeyGroup(RecordRouter.KEY_GROUP);
       operator.adoptKeyGroup(keyGroup);
       getHeldEvents().retryExceptions();
+    }
+    if (!stage.indexes().isEmpty()) {
+      var keyGroups = new BitSet();
+      keyGroups.set(RecordRouter.KEY_GROUP);
+      StageIndexes indexes = operator.getIndexes();
+      indexes.startEpoch(
+          keyGroups,
+          filledIndexes.containsAll(indexes.getDefinitionIds()) ? new BitSet() : keyGroups);
     }
   }
 

@@ -4,6 +4,7 @@ import io.keyflow.api.codec.Schema;
 import io.keyflow.api.evolution.JobComparison.Change;
 import io.keyflow.api.evolution.JobComparison.Kind;
 import io.keyflow.api.evolution.StateSchema.Conversion;
+import io.keyflow.api.graph.IndexNode;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -20,6 +21,7 @@ final class SchemaEvolution {
   private final Removals removals;
   private final Set<String> stagesWithHeldEvents;
   private final List<Change> changes = new ArrayList<>();
+  private List<String> replacedIndexes = List.of();
 
   SchemaEvolution(Removals removals, Set<String> stagesWithHeldEvents) {
     this.removals = removals;
@@ -31,16 +33,23 @@ final class SchemaEvolution {
   }
 
   JobSchema evolveJob(JobSchema stored, JobSchema declared) {
+    replacedIndexes = listReplacedIndexes(stored, declared);
     int generation = stored.generation();
     List<StageSchema> stages = new ArrayList<>();
     for (StageSchema stage : declared.stages()) {
       Optional<StageSchema> storedStage = stored.findStage(stage.name());
-      if (storedStage.isPresent()) {
+      if (storedStage.isPresent() && !replacedIndexes.contains(stage.name())) {
         stages.add(evolveStage(storedStage.get(), stage));
       } else {
         generation = stored.generation() + 1;
         stages.add(stage.withoutHistory(generation));
-        changes.add(new Change(Kind.ADDED, stage.name(), "the stage starts empty."));
+        changes.add(
+            new Change(
+                Kind.ADDED,
+                stage.name(),
+                IndexNode.isGeneratedName(stage.name())
+                    ? "the index refuses reads until it is filled from the state."
+                    : "the stage starts empty."));
       }
     }
     stored.stages().stream()
@@ -49,7 +58,30 @@ final class SchemaEvolution {
     return new JobSchema(stages, generation);
   }
 
+  /** An index whose types have changed is derived again, so that every change is possible. */
+  private static List<String> listReplacedIndexes(JobSchema stored, JobSchema declared) {
+    return declared.stages().stream()
+        .filter(stage -> IndexNode.isGeneratedName(stage.name()))
+        .filter(
+            stage ->
+                stored
+                    .findStage(stage.name())
+                    .filter(
+                        old -> !old.states().getFirst().hasPresentForm(stage.states().getFirst()))
+                    .isPresent())
+        .map(StageSchema::name)
+        .toList();
+  }
+
+  private boolean isStateOfReplacedIndex(String stageName, String stateName) {
+    return IndexNode.isGeneratedName(stateName)
+        && replacedIndexes.contains(IndexNode.getStageNameOfState(stageName, stateName));
+  }
+
   private Change judgeStageRemoval(String name) {
+    if (IndexNode.isGeneratedName(name)) {
+      return new Change(Kind.DROPPED, name, "the index is discarded.");
+    }
     if (stagesWithHeldEvents.contains(name)) {
       return new Change(
           Kind.REFUSED,
@@ -76,6 +108,9 @@ final class SchemaEvolution {
       int declaredSlot = declared.findSlot(state.name());
       if (state.isDropped()) {
         states.add(state);
+      } else if (IndexNode.isGeneratedName(state.name())
+          && (declaredSlot < 0 || isStateOfReplacedIndex(stored.name(), state.name()))) {
+        states.add(state.toDropped());
       } else if (declaredSlot < 0) {
         states.add(state.toDropped());
         changes.add(judgeStateRemoval(path));
@@ -84,8 +119,13 @@ final class SchemaEvolution {
       }
     }
     for (StateSchema state : declared.states()) {
-      if (!state.isDropped() && stored.findSlot(state.name()) < 0) {
-        states.add(state.withoutHistory());
+      if (state.isDropped()
+          || (stored.findSlot(state.name()) >= 0
+              && !isStateOfReplacedIndex(stored.name(), state.name()))) {
+        continue;
+      }
+      states.add(state.withoutHistory());
+      if (!IndexNode.isGeneratedName(state.name())) {
         changes.add(
             new Change(Kind.ADDED, stored.name() + "/" + state.name(), "the state starts empty."));
       }

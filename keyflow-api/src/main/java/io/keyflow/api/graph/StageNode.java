@@ -14,6 +14,9 @@ import org.jspecify.annotations.Nullable;
  * @param states the declared states; a state's index in this list identifies it in stored data
  * @param timeToLive a key's state expires this long, in source time, after its last write; null for
  *     never
+ * @param indexes those of this stage's keys. The last {@code outputs} lead to their generated
+ *     stages, and carry none of the events that the function emits
+ * @param servedIndex null unless this is the generated stage of an index
  */
 public record StageNode<O>(
     String name,
@@ -23,12 +26,43 @@ public record StageNode<O>(
     List<View<?>> views,
     @Nullable Duration timeToLive,
     FailurePolicy failurePolicy,
-    List<Edge<O, ?>> outputs) {
+    List<Edge<O, ?>> outputs,
+    List<IndexNode<?, ?>> indexes,
+    @Nullable IndexNode<?, ?> servedIndex) {
   public StageNode {
     inputs = List.copyOf(inputs);
     states = List.copyOf(states);
     views = List.copyOf(views);
     outputs = List.copyOf(outputs);
+    indexes = List.copyOf(indexes);
+  }
+
+  /** Creates a stage that has no part in an index. */
+  public StageNode(
+      String name,
+      List<StageInput<?, O>> inputs,
+      TimerFunction<O> timerFunction,
+      List<StateDescriptor> states,
+      List<View<?>> views,
+      @Nullable Duration timeToLive,
+      FailurePolicy failurePolicy,
+      List<Edge<O, ?>> outputs) {
+    this(
+        name,
+        inputs,
+        timerFunction,
+        states,
+        views,
+        timeToLive,
+        failurePolicy,
+        outputs,
+        List.of(),
+        null);
+  }
+
+  /** Returns the position in {@link #outputs} of the edge that carries an index's updates. */
+  public int getIndexEdgePosition(int ordinal) {
+    return outputs.size() - indexes.size() + ordinal;
   }
 
   /** Creates a stage that holds failed events. */

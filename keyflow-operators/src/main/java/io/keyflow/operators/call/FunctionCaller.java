@@ -1,8 +1,12 @@
 package io.keyflow.operators.call;
 
+import static java.util.Objects.requireNonNull;
+
+import io.keyflow.api.graph.IndexNode;
 import io.keyflow.api.graph.StageInput;
 import io.keyflow.api.graph.StageNode;
 import io.keyflow.api.time.TimeDomain;
+import io.keyflow.operators.index.IndexWriter;
 import io.keyflow.operators.record.InputMatcher;
 import io.keyflow.operators.record.OperatorOutput;
 import io.keyflow.operators.record.RecordLayout;
@@ -29,6 +33,7 @@ public final class FunctionCaller<O> {
   private final CurrentEvent event = new CurrentEvent();
   private final RecordMetadata metadata = new RecordMetadata();
   private final FunctionContext<O> context;
+  private final @Nullable IndexWriter indexWriter;
   private boolean isOutputIdle;
 
   public FunctionCaller(
@@ -45,6 +50,10 @@ public final class FunctionCaller<O> {
     this.guard = guard;
     transaction = store.replaceTransaction(guard::checkActive);
     context = new FunctionContext<>(slots, inputs, transaction, output, guard, event, metadata);
+    indexWriter = stage.indexes().isEmpty() ? null : new IndexWriter(stage, slots, transaction);
+    if (indexWriter != null) {
+      transaction.setExpiryListener(this::emitIndexRemovals);
+    }
   }
 
   /** Returns whether {@code failure} may have left a caller's buffers inconsistent or large. */
@@ -82,6 +91,7 @@ public final class FunctionCaller<O> {
     guard.beginCall();
     try {
       callFunction(stage.inputs().get(inputIndex), array, offset, length);
+      updateIndexesAfterWrites();
     } catch (Throwable e) {
       failure = e;
     }
@@ -102,11 +112,36 @@ public final class FunctionCaller<O> {
     guard.beginCall();
     try {
       stage.timerFunction().onTimer(domain, timestamp, context);
+      updateIndexesAfterWrites();
     } catch (Throwable e) {
       failure = e;
     }
     failure = guard.endCall(failure);
     return finishCall(failure == null ? timerLoops.checkCall(context, domain, timestamp) : failure);
+  }
+
+  /**
+   * Brings the index entries of the transaction's key up to date, without an event. Returns the
+   * failure, if any.
+   */
+  public @Nullable Throwable updateIndexes() {
+    metadata.set(0, 0, RecordLayout.NO_SPLIT, 0);
+    Throwable failure = null;
+    guard.beginCall();
+    try {
+      requireNonNull(indexWriter).updateEntries(context, this::emitIndexUpdate);
+    } catch (Throwable e) {
+      failure = e;
+    }
+    failure = guard.endCall(failure);
+    if (failure == null) {
+      try {
+        transaction.commitHiddenWrites();
+      } catch (StateLimitException e) {
+        failure = e;
+      }
+    }
+    return finishOutput(failure);
   }
 
   public void setOutputIdle(boolean isOutputIdle) {
@@ -125,6 +160,27 @@ public final class FunctionCaller<O> {
     input.function().processEvent(event.decodeEvent(input.codec(), array, offset, length), context);
   }
 
+  private void updateIndexesAfterWrites() {
+    if (indexWriter != null && transaction.hasStateWrites()) {
+      indexWriter.updateEntries(context, this::emitIndexUpdate);
+    }
+  }
+
+  private void emitIndexUpdate(int ordinal, IndexNode.Update update) {
+    context.emitIndexUpdate(stage.getIndexEdgePosition(ordinal), update);
+  }
+
+  /** An expiry precedes the call of its transaction, and stays even if that call fails. */
+  private void emitIndexRemovals() {
+    var noOrigin = new RecordMetadata();
+    output.beginOutput();
+    requireNonNull(indexWriter)
+        .emitRemovals(
+            (ordinal, update) ->
+                output.emitIndexUpdate(stage.getIndexEdgePosition(ordinal), update, noOrigin));
+    output.commitOutput();
+  }
+
   private @Nullable Throwable finishCall(@Nullable Throwable thrown) {
     Throwable failure = thrown;
     if (failure == null) {
@@ -134,6 +190,10 @@ public final class FunctionCaller<O> {
         failure = e;
       }
     }
+    return finishOutput(failure);
+  }
+
+  private @Nullable Throwable finishOutput(@Nullable Throwable failure) {
     if (context.takeOutputFlag()) {
       if (failure == null) {
         output.commitOutput();

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.keyflow.api.codec.ByteWriter;
 import io.keyflow.api.function.KeyedContext;
+import io.keyflow.api.graph.IndexNode;
 import io.keyflow.api.graph.StageContext;
 import io.keyflow.api.state.ListState;
 import io.keyflow.api.state.ListStateDescriptor;
@@ -157,6 +158,11 @@ public final class FunctionContext<O> implements StageContext<O> {
   @Override
   public void deleteTimer(TimeDomain domain, long timestamp) {
     transaction.deleteTimer(getDomainId(domain), timestamp);
+  }
+
+  void emitIndexUpdate(int edgePosition, IndexNode.Update update) {
+    beginOutput();
+    output.emitIndexUpdate(edgePosition, update, metadata);
   }
 
   void resetMinRegisteredTimestamps() {

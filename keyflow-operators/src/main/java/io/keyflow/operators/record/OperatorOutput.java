@@ -1,5 +1,6 @@
 package io.keyflow.operators.record;
 
+import io.keyflow.api.graph.IndexNode;
 import io.keyflow.api.time.TimeDomain;
 import org.jspecify.annotations.Nullable;
 
@@ -18,6 +19,16 @@ public interface OperatorOutput<O> {
 
   /** Sends a value to every edge of the stage. It must accept the value even when full. */
   void emit(O value, RecordMetadata metadata);
+
+  /**
+   * Sends an update over the edge to an index's generated stage, also when full.
+   *
+   * @param edgePosition see {@link io.keyflow.api.graph.StageNode#getIndexEdgePosition}
+   * @throws UnroutableEventException if the update cannot be sent. Discard the output then
+   */
+  default void emitIndexUpdate(int edgePosition, IndexNode.Update update, RecordMetadata metadata) {
+    throw new UnsupportedOperationException("This output has no edge to an index");
+  }
 
   /** Keeps an event among the job's rejected records. */
   void rejectEvent(String key, RejectedEvent event, String cause, RecordMetadata metadata);

@@ -16,6 +16,7 @@ import io.keyflow.api.state.ValueStateDescriptor;
 import io.keyflow.operators.call.ReadableStates;
 import io.keyflow.operators.call.StateSlots;
 import io.keyflow.operators.held.HeldKey;
+import io.keyflow.operators.index.StageIndexes;
 import io.keyflow.state.store.KeyReader;
 import io.keyflow.state.table.ReadPrefetcher;
 import java.util.List;
@@ -33,11 +34,14 @@ public final class StageViewReader implements ViewReader, StateReader {
 
   private final List<View<?>> views;
   private final StateSlots slots;
+  private final StageIndexes indexes;
   private final KeyReader reader;
   private final ByteWriter keyScratch = new ByteWriter();
   private ByteWriter json = new ByteWriter();
 
-  public StageViewReader(StageNode<?> stage, StateSlots slots, KeyReader reader) {
+  public StageViewReader(
+      StageNode<?> stage, StateSlots slots, StageIndexes indexes, KeyReader reader) {
+    this.indexes = indexes;
     this.stageName = stage.name();
     this.views = stage.views();
     this.slots = slots;
@@ -61,6 +65,9 @@ public final class StageViewReader implements ViewReader, StateReader {
 
   private Result readValue(
       View<?> view, int keyGroup, byte[] key, int keyOffset, int keyLength, long cursor) {
+    if (!indexes.isReadable()) {
+      return Result.BUSY;
+    }
     KeyReader.Result result;
     try {
       if (view.function() instanceof PagedState<?> paged) {

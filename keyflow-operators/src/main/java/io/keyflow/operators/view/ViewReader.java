@@ -20,8 +20,8 @@ public interface ViewReader {
     /** The state that the view reads, or its JSON, exceeds the size limit. */
     TOO_LARGE,
     /**
-     * The writer was stalled in the middle of an update, or the key has restored events to apply.
-     * The query can be retried.
+     * The writer was stalled in the middle of an update, the key has restored events to apply, or
+     * the view is an index that is being filled. The query can be retried.
      */
     BUSY
   }

@@ -1,6 +1,7 @@
 package io.keyflow.protocol.assignment;
 
 import io.keyflow.protocol.manifest.ExpiryLimit;
+import io.keyflow.protocol.manifest.IndexFill;
 import io.keyflow.protocol.manifest.InputPosition;
 import io.keyflow.protocol.manifest.SnapshotTimes;
 import io.keyflow.protocol.manifest.SplitPosition;
@@ -59,6 +60,10 @@ public final class JobTime {
       List<ExpiryLimit> limits = combineLimits(merged.getExpiryLimitsList());
       merged.clearExpiryLimits().addAllExpiryLimits(limits);
     }
+    if (left.getIndexFillsCount() > 0) {
+      List<IndexFill> fills = combineFills(merged.getIndexFillsList());
+      merged.clearIndexFills().addAllIndexFills(fills);
+    }
     if (left.hasSnapshotTimes() && right.hasSnapshotTimes()) {
       merged.setSnapshotTimes(
           mergeSnapshotTimes(left.getSnapshotTimes(), right.getSnapshotTimes()));
@@ -76,6 +81,24 @@ public final class JobTime {
     }
     return keyGroupsByMillis.entrySet().stream()
         .map(entry -> createExpiryLimit(entry.getValue(), entry.getKey()))
+        .toList();
+  }
+
+  /** Returns the union of the key groups for each definition ID. */
+  private static List<IndexFill> combineFills(List<IndexFill> fills) {
+    Map<String, BitSet> keyGroupsById = new TreeMap<>();
+    for (IndexFill fill : fills) {
+      keyGroupsById
+          .computeIfAbsent(fill.getDefinitionId(), _ -> new BitSet())
+          .or(KeyGroupSets.decode(fill.getKeyGroups()));
+    }
+    return keyGroupsById.entrySet().stream()
+        .map(
+            entry ->
+                IndexFill.newBuilder()
+                    .setDefinitionId(entry.getKey())
+                    .setKeyGroups(KeyGroupSets.encode(entry.getValue()))
+                    .build())
         .toList();
   }
 

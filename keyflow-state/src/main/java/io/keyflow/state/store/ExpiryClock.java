@@ -10,6 +10,7 @@ import io.keyflow.state.table.KeyGroup;
  */
 final class ExpiryClock {
   private volatile long ttlMillis;
+  private volatile boolean isExpiryLogged;
   private volatile long sourceTimeMillis = Long.MIN_VALUE;
 
   /** Keys up to this timestamp had expired in a checkpoint, possibly under a shorter TTL. */
@@ -17,10 +18,12 @@ final class ExpiryClock {
 
   ExpiryClock(StateLayout layout) {
     ttlMillis = layout.ttlMillis();
+    isExpiryLogged = layout.isExpiryLogged();
   }
 
   void setTtl(StateLayout layout) {
     ttlMillis = layout.ttlMillis();
+    isExpiryLogged = layout.isExpiryLogged();
   }
 
   boolean hasTtl() {
@@ -54,6 +57,11 @@ final class ExpiryClock {
   /** Like {@link #isExpired(long)}, within the limit of the key's group. */
   boolean isExpired(KeyGroup group, long timestamp) {
     return isExpired(timestamp) && timestamp <= group.getMaxExpiredTimestamp();
+  }
+
+  /** Returns whether readers treat a key as absent although it has not been removed. */
+  boolean isHidden(KeyGroup group, long timestamp) {
+    return isExpired(group, timestamp) && (!isExpiryLogged || timestamp <= maxExpiredTimestamp);
   }
 
   /** Returns the source time up to which the keys of {@code group} have expired. */

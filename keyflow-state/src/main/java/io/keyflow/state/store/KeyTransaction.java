@@ -44,6 +44,7 @@ public final class KeyTransaction implements KeyState {
   private final PendingMap[] maps;
   private final ByteWriter scratch;
   private final ByteReader result = new ByteReader();
+  private Runnable expiryListener = () -> {};
   private KeyGroup group;
   private long entry;
   private boolean isKeyHeld;
@@ -94,6 +95,20 @@ public final class KeyTransaction implements KeyState {
 
   public int getKeyGroup() {
     return group.getId();
+  }
+
+  /** Sets what runs before an expired key is removed. It may read the key's state. */
+  public void setExpiryListener(Runnable listener) {
+    expiryListener = listener;
+  }
+
+  public boolean hasStateWrites() {
+    return hasStateWrites;
+  }
+
+  /** Returns whether a state of any kind is not empty. */
+  public boolean hasContents(int slot) {
+    return (schema.getLayout().isMapSlot(slot) ? getMapSize(slot) : getElementCount(slot)) > 0;
   }
 
   /** Returns whether the key has a header in {@link HeldEntries}. */
@@ -236,6 +251,21 @@ public final class KeyTransaction implements KeyState {
     timerWriter.commitWrites();
   }
 
+  /**
+   * Like {@link #commit}, for writes to an existing key that no reader can observe. The key keeps
+   * its version and its timestamp.
+   */
+  public void commitHiddenWrites() {
+    if (hasStateWrites) {
+      boolean hasState = prepareChange(Long.MIN_VALUE);
+      change.keepVersionAndTimestamp();
+      group.getLock().beginWrite();
+      writeState(hasState);
+      group.getLock().endWrite();
+      Compaction.compactAfterWrite(group);
+    }
+  }
+
   /** Starts a transaction, and discards the uncommitted writes of the previous one. */
   void begin(KeyGroup keyGroup, byte[] array, int offset, int length, int hash, long probeHint) {
     discardWrites();
@@ -277,12 +307,16 @@ public final class KeyTransaction implements KeyState {
   }
 
   private void removeExpiredKey() {
+    expiryListener.run();
     for (PendingMap map : maps) {
       map.clearEntries();
     }
     group.getLock().beginWrite();
     writeState(false);
     group.getLock().endWrite();
+    if (schema.getLayout().isExpiryLogged()) {
+      watches.reportChange(key);
+    }
     discardWrites();
   }
 

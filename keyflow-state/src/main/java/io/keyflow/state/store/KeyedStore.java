@@ -150,6 +150,10 @@ public final class KeyedStore implements AutoCloseable {
     prefetcher.prefetchKeys();
   }
 
+  public KeyScanner createKeyScanner() {
+    return new KeyScanner(schema, directory, clock);
+  }
+
   public MapEntryPrefetcher createMapEntryPrefetcher() {
     return new MapEntryPrefetcher(schema, directory);
   }

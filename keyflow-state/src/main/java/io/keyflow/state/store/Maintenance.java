@@ -116,6 +116,9 @@ final class Maintenance {
   }
 
   private boolean isSweepDue() {
+    if (layout.isExpiryLogged()) {
+      return false;
+    }
     if (clock.getMaxExpiredTimestamp() > sweptMaxExpiredTimestamp) {
       return true;
     }

@@ -225,7 +225,7 @@ final class ReadSection {
     entry = group.findEntry(key);
     if (entry == Memory.NULL) {
       version = group.getVersionFloor();
-    } else if (clock.isExpired(group, Entry.getTimestamp(entry))) {
+    } else if (clock.isHidden(group, Entry.getTimestamp(entry))) {
       // The removal will raise the version floor to at least this value.
       version = Entry.getVersion(entry) + 1;
       entry = Memory.NULL;

@@ -135,7 +135,8 @@ public final class ChannelWriter {
   public void writeProgress(Progress newProgress) {
     boolean isMarker =
         newProgress.isCaughtUp() != progress.isCaughtUp()
-            || newProgress.isReplayed() != progress.isReplayed();
+            || newProgress.isReplayed() != progress.isReplayed()
+            || newProgress.unfilledIndexes() != progress.unfilledIndexes();
     isProgressPending =
         isMarker
             || !newProgress.eventTime().equals(sentProgress.eventTime())

@@ -52,7 +52,8 @@ final class PeerClock {
             progress.isCaughtUp(),
             progress.isReplayed(),
             timeNanos - stoppedNanos,
-            progress.dueMillis())
+            progress.dueMillis(),
+            progress.unfilledIndexes())
         .shiftClock(offsetNanos);
   }
 

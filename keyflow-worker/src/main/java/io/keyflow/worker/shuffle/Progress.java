@@ -15,9 +15,16 @@ import static java.util.concurrent.TimeUnit.NANOSECONDS;
  * @param dueMillis the cluster time up to which processing-time timers may fire while a task is
  *     behind (T1). It is like {@code readUpToNanos}, but requires a confirmation in this epoch,
  *     covers the timers of earlier stages, and omits what has stalled
+ * @param unfilledIndexes has a bit for each index of the sending stage whose entries do not all
+ *     precede the element (Q7)
  */
 public record Progress(
-    Watermark eventTime, boolean isCaughtUp, boolean isReplayed, long readUpToNanos, long dueMillis)
+    Watermark eventTime,
+    boolean isCaughtUp,
+    boolean isReplayed,
+    long readUpToNanos,
+    long dueMillis,
+    int unfilledIndexes)
     implements StreamElement {
   /** Some task upstream has not reported in this epoch. */
   public static final long UNKNOWN_TIME = Long.MIN_VALUE;
@@ -27,11 +34,12 @@ public record Progress(
 
   /** What a receiver assumes at the start of an epoch. */
   public static final Progress INITIAL =
-      new Progress(new Watermark(Long.MIN_VALUE, false), false, false, UNKNOWN_TIME, UNKNOWN_TIME);
+      new Progress(
+          new Watermark(Long.MIN_VALUE, false), false, false, UNKNOWN_TIME, UNKNOWN_TIME, -1);
 
   /** Creates the progress of a task that delays no timer, and sends both markers together. */
   public Progress(Watermark eventTime, boolean isCaughtUp, long readUpToNanos) {
-    this(eventTime, isCaughtUp, isCaughtUp, readUpToNanos, NO_INPUT);
+    this(eventTime, isCaughtUp, isCaughtUp, readUpToNanos, NO_INPUT, 0);
   }
 
   /** Returns the age of a known {@link #readUpToNanos}. */
@@ -45,7 +53,8 @@ public record Progress(
         isCaughtUp && other.isCaughtUp,
         isReplayed && other.isReplayed,
         Math.min(readUpToNanos, other.readUpToNanos),
-        Math.min(dueMillis, other.dueMillis));
+        Math.min(dueMillis, other.dueMillis),
+        unfilledIndexes | other.unfilledIndexes);
   }
 
   /** Returns this progress for a clock that is {@code offsetNanos} ahead. */
@@ -56,7 +65,8 @@ public record Progress(
         isCaughtUp,
         isReplayed,
         readUpToNanos + (hasTime ? offsetNanos : 0),
-        dueMillis);
+        dueMillis,
+        unfilledIndexes);
   }
 
   /**

@@ -44,7 +44,7 @@ final class ShuffleCodec {
   private static final byte PROGRESS = 3;
 
   /** No header, credit or element has more bytes than this apart from its records. */
-  private static final int MAX_FIELD_BYTES = 56;
+  private static final int MAX_FIELD_BYTES = 64;
 
   private static final List<PauseRequest> PAUSE_REQUESTS = List.of(PauseRequest.values());
 
@@ -151,7 +151,8 @@ final class ShuffleCodec {
             .writeBoolean(progress.isCaughtUp())
             .writeBoolean(progress.isReplayed())
             .writeLong(progress.readUpToNanos())
-            .writeLong(progress.dueMillis());
+            .writeLong(progress.dueMillis())
+            .writeInt(progress.unfilledIndexes());
       }
     }
   }
@@ -175,7 +176,8 @@ final class ShuffleCodec {
               frame.readBoolean(),
               frame.readBoolean(),
               frame.readLong(),
-              frame.readLong());
+              frame.readLong(),
+              frame.readInt());
       default -> throw new IOException("Unknown shuffle element type " + type);
     };
   }

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.keyflow.api.codec.ByteWriter;
 import io.keyflow.api.graph.Edge;
+import io.keyflow.api.graph.IndexNode;
 import io.keyflow.api.graph.KeyedEdge;
 import io.keyflow.api.graph.SinkEdge;
 import io.keyflow.operators.record.KeyedEdgeWriter;
@@ -31,6 +32,7 @@ public final class TaskOutput<T> {
   private final List<Edge<T, ?>> edges;
   private final Map<Integer, ChannelWriter> channelsByStage;
   private final List<Consumer<T>> edgeWriters = new ArrayList<>();
+  private final Map<Integer, KeyedEdgeWriter<?>> keyedWritersByStage = new TreeMap<>();
   private final ChannelWriter[] channels;
   private final SinkBuffer[] sinks;
   private final SinkBuffer rejectedRecords;
@@ -115,6 +117,16 @@ public final class TaskOutput<T> {
       discardEvent();
       throw e;
     }
+  }
+
+  /** Sends an update on the edge of an index alone, as part of the provisional output. */
+  @SuppressWarnings("unchecked")
+  public void emitIndexUpdate(
+      int edgePosition, IndexNode.Update update, RecordMetadata eventMetadata) {
+    metadata = eventMetadata;
+    int stageIndex = ((KeyedEdge<?, ?>) edges.get(edgePosition)).stageIndex();
+    ((KeyedEdgeWriter<IndexNode.Update>) requireNonNull(keyedWritersByStage.get(stageIndex)))
+        .accept(update);
   }
 
   public void rejectProvisionally(RejectedRecord record) {
@@ -299,10 +311,11 @@ public final class TaskOutput<T> {
 
   private <R> Consumer<T> bindKeyedEdge(KeyedEdge<T, R> edge, ChannelWriter channel) {
     int index = List.of(channels).indexOf(channel);
-    return edge.transform()
-        .bind(
-            new KeyedEdgeWriter<>(
-                edge, () -> openBatches[index], () -> metadata, KeyGroups::getKeyGroup));
+    var writer =
+        new KeyedEdgeWriter<>(
+            edge, () -> openBatches[index], () -> metadata, KeyGroups::getKeyGroup);
+    keyedWritersByStage.put(edge.stageIndex(), writer);
+    return edge.transform().bind(writer);
   }
 
   private <R> Consumer<T> bindSinkEdge(SinkEdge<T, R> edge, SinkBuffer sink) {

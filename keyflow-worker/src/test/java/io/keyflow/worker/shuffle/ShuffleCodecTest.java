@@ -37,7 +37,7 @@ class ShuffleCodecTest {
                 new SavePlan(new CheckpointId(7), true, new CheckpointId(3)),
                 -5,
                 11),
-            new Progress(new Watermark(12, false, -3, 13, 15, 11), true, false, -34, 56));
+            new Progress(new Watermark(12, false, -3, 13, 15, 11), true, false, -34, 56, 5));
 
     assertThat(decodeMessage(encodeMessage(transfer))).isEqualTo(transfer);
   }

@@ -21,6 +21,7 @@ import io.keyflow.worker.task.OutputQuota;
 import io.keyflow.worker.task.TaskEpoch;
 import io.keyflow.worker.task.TaskOutput;
 import io.keyflow.worker.task.TaskSnapshot;
+import io.keyflow.worker.task.index.IndexDriver;
 import io.keyflow.worker.task.source.SplitLag;
 
 /**
@@ -65,6 +66,7 @@ final class KeyedEpoch<O> {
   private final TimerDriver timerDriver;
   private final TimerWaits timerWaits;
   private final ReplayTracker replayTracker;
+  private final IndexDriver indexDriver;
   private Watermark inputWatermark = Progress.INITIAL.eventTime();
   private boolean isOutputIdle;
   private long readUpToNanos = Progress.UNKNOWN_TIME;
@@ -99,6 +101,7 @@ final class KeyedEpoch<O> {
     timerGate = new TimerGate(definition.maxTimerDelay());
     clocks = new StageClocks(definition, operator, plan, timerGate);
     replayTracker = task.getReplayTracker();
+    indexDriver = new IndexDriver(operator.getIndexes(), plan.clocks(), plan.keyGroups(), clock);
     if (epoch.isRecovery()) {
       heldEvents.retryExceptions();
     }
@@ -130,9 +133,24 @@ final class KeyedEpoch<O> {
                         definition.shuffle().bufferTime()),
                 definition.taskCount()),
         clock.getElapsedNanos());
+    boolean hasIndexWork = indexDriver.isPrimary() && runIndexWork();
     long waitNanos = runOperator();
     output.flush();
-    return waitNanos;
+    return hasIndexWork ? Tasklet.RUN_AGAIN : waitNanos;
+  }
+
+  /** A fill adds state, so it pauses with the sources. A sweep frees state, and never pauses. */
+  private boolean runIndexWork() {
+    int unfilledIndexes = indexDriver.getUnfilledIndexes();
+    boolean hasMoreWork = indexDriver.runSweepSlice();
+    if (unfilledIndexes != 0
+        && !hasOverrunMemory
+        && !checkMemory()
+        && !output.getPauseRequest().includesRequest(PauseRequest.SOURCES)) {
+      hasMoreWork |= indexDriver.runFillSlice();
+    }
+    isProgressPending |= indexDriver.getUnfilledIndexes() != unfilledIndexes;
+    return hasMoreWork;
   }
 
   /**
@@ -294,7 +312,7 @@ final class KeyedEpoch<O> {
     }
 
     var outputs = output.writeBarrier(forwarded);
-    StageWatermark barrierClocks = clocks.getSavedClocks();
+    StageWatermark barrierClocks = indexDriver.recordFills(clocks.getSavedClocks());
     BackupCapture.Capture capture = task.prepareSnapshot(barrier);
     operator.startSnapshot(
         capture.request(),
@@ -325,6 +343,7 @@ final class KeyedEpoch<O> {
       memoryAccount.finishReplay();
     }
     isInputCaughtUp = progress.isCaughtUp();
+    indexDriver.applyProgress(progress);
     boolean hasLagDropped =
         readUpToNanos != Progress.NO_INPUT
             && progress.readUpToNanos() > readUpToNanos + MIN_REPORTED_LAG_DROP_NANOS;
@@ -404,7 +423,8 @@ final class KeyedEpoch<O> {
             hasCaughtUp,
             replayTracker.isFinished(),
             heldEventDriver.limitReadUpToNanos(readUpToNanos),
-            dueMillis));
+            dueMillis,
+            indexDriver.getUnfilledIndexes()));
     if (hasCaughtUp && !isCaughtUp) {
       isCaughtUp = true;
       epoch.listener().onCaughtUp();

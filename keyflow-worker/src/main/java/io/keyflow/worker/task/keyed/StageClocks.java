@@ -49,6 +49,10 @@ final class StageClocks {
   private final JobClock jobClock;
   private final TimerGate timerGate;
   private final @Nullable Duration timeToLive;
+
+  /** In a stage with an index, a key has expired only once it is removed (Q7). */
+  private final boolean isExpiryLogged;
+
   private final StageWatermark.Builder saved;
   private final BitSet keyGroups;
   private final long restoredJobMillis;
@@ -74,6 +78,7 @@ final class StageClocks {
     clock = definition.clock();
     jobClock = plan.epoch().jobClock();
     timeToLive = definition.stage().timeToLive();
+    isExpiryLogged = !definition.stage().indexes().isEmpty();
     // Merging the tasks' clocks would multiply the fields of earlier releases.
     saved = plan.clocks().toBuilder().setUnknownFields(UnknownFieldSet.getDefaultInstance());
     restoredJobMillis = saved.hasJobTimeMillis() ? saved.getJobTimeMillis() : Long.MIN_VALUE;
@@ -239,7 +244,9 @@ final class StageClocks {
    * A snapshot has expired keys that no sweep has removed yet. A longer TTL must not revive them.
    */
   private void recordExpiredTime() {
-    if (timeToLive != null && saved.getSourceTimeMillis() >= MILLISECONDS.convert(timeToLive)) {
+    if (timeToLive != null
+        && !isExpiryLogged
+        && saved.getSourceTimeMillis() >= MILLISECONDS.convert(timeToLive)) {
       saved.setMaxExpiredTimeMillis(
           Math.max(
               saved.getMaxExpiredTimeMillis(),

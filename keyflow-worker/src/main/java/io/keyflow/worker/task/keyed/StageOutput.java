@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.keyflow.api.codec.CapacityExceededException;
 import io.keyflow.api.codec.DecodeException;
+import io.keyflow.api.graph.IndexNode;
 import io.keyflow.api.time.TimeDomain;
 import io.keyflow.operators.record.HeldSplitNumbers;
 import io.keyflow.operators.record.KeyedFunctionException;
@@ -75,6 +76,11 @@ final class StageOutput<O> implements OperatorOutput<O> {
           "The output of one call to one stage or sink exceeds the limit of %d bytes"
               .formatted(ChannelWriter.MAX_BUFFER_BYTES));
     }
+  }
+
+  @Override
+  public void emitIndexUpdate(int edgePosition, IndexNode.Update update, RecordMetadata metadata) {
+    getEdges().emitIndexUpdate(edgePosition, update, metadata);
   }
 
   @Override

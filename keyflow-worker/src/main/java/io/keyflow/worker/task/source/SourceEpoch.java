@@ -554,7 +554,8 @@ final class SourceEpoch<T> {
             isCaughtUp,
             isReplayed,
             lag.readUpToNanos(),
-            catchUp.computeDueMillis()));
+            catchUp.computeDueMillis(),
+            0));
     lastProgressNanos = clock.getElapsedNanos();
     if (isCaughtUp && !wasCaughtUp) {
       epoch.listener().onCaughtUp();

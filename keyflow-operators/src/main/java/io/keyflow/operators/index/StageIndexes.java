@@ -1,0 +1,109 @@
+package io.keyflow.operators.index;
+
+import io.keyflow.api.evolution.StageSchema;
+import io.keyflow.api.graph.IndexNode;
+import io.keyflow.api.graph.StageNode;
+import io.keyflow.operators.StageOperator;
+import io.keyflow.state.store.KeyedStore;
+import java.util.BitSet;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One operator's part in indexes. In a primary stage, it fills them and sweeps the expired keys. In
+ * a generated stage, it tells readers whether the index is filled.
+ *
+ * <p>Thread ownership: the keyed task, except for {@link #isReadable}.
+ */
+public final class StageIndexes {
+  private final StageNode<?> stage;
+  private final StageOperator<?> operator;
+  private final KeyedStore store;
+  private final List<String> definitionIds;
+  private IndexFill fill;
+  private ExpirySweep sweep;
+  private volatile boolean isReadable;
+
+  public StageIndexes(
+      StageNode<?> stage,
+      StageSchema schema,
+      StageOperator<?> operator,
+      KeyedStore store,
+      String jobFingerprint) {
+    this.stage = stage;
+    this.operator = operator;
+    this.store = store;
+    IndexNode<?, ?> served = stage.servedIndex();
+    definitionIds =
+        (served == null ? stage.indexes() : List.of(served))
+            .stream().map(index -> createDefinitionId(index, schema, jobFingerprint)).toList();
+    isReadable = served == null;
+    fill = new IndexFill(stage.name(), operator, store, new BitSet());
+    sweep = new ExpirySweep(store, new BitSet());
+  }
+
+  /**
+   * Returns an ID for each index of a primary stage, or for the index of a generated stage. What
+   * was filled under one ID is valid in exactly the jobs that have the same ID.
+   */
+  public List<String> getDefinitionIds() {
+    return definitionIds;
+  }
+
+  /** Returns the index if this is its generated stage. */
+  public @Nullable IndexNode<?, ?> getServedIndex() {
+    return stage.servedIndex();
+  }
+
+  /** Returns false while the index of a generated stage may lack keys. Any thread may call this. */
+  public boolean isReadable() {
+    return isReadable;
+  }
+
+  public void setReadable(boolean isReadable) {
+    this.isReadable = isReadable;
+  }
+
+  /** Must precede the steps of a primary stage whenever its key groups may have been replaced. */
+  public void startEpoch(BitSet keyGroups, BitSet unfilledKeyGroups) {
+    fill = new IndexFill(stage.name(), operator, store, unfilledKeyGroups);
+    sweep = new ExpirySweep(store, keyGroups);
+  }
+
+  /** Returns a view that the steps change. */
+  public BitSet getUnfilledKeyGroups() {
+    return fill.getUnfilledKeyGroups();
+  }
+
+  /** Fills the entries of one key, unless the output is full. Returns false if it did nothing. */
+  public boolean runFillStep() {
+    return !operator.getCaller().getOutput().isFull() && fill.runStep(operator.getProcessingTime());
+  }
+
+  /** Removes one expired key, unless the output is full. Returns false if it did nothing. */
+  public boolean runSweepStep() {
+    return !operator.getCaller().getOutput().isFull()
+        && sweep.runStep(operator.getProcessingTime());
+  }
+
+  /** Makes the next steps remove all expired keys, however long that takes. */
+  public void forceSweep() {
+    sweep.forceRound();
+  }
+
+  /** Completes the abandoned call of a fill as failed. Returns false if none is in progress. */
+  public boolean failCallInProgress(String key, Throwable failure) {
+    return fill.failCallInProgress(key, failure);
+  }
+
+  /** The generation and the slot tell an index from a dropped one of the same name. */
+  private static String createDefinitionId(
+      IndexNode<?, ?> index, StageSchema schema, String jobFingerprint) {
+    return "%s/%d/%d/%s"
+        .formatted(
+            index.name(),
+            schema.generation(),
+            schema.findSlot(index.createEntryState().name()),
+            index.version().isPresent() ? "version " + index.version().getAsInt() : jobFingerprint);
+  }
+}
