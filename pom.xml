@@ -64,9 +64,9 @@
     <test.excludedTags>external,long</test.excludedTags>
     <!-- A short-lived JVM spends about half of its CPU time in the optimizing compiler. -->
     <test.jitOptions>-XX:TieredStopAtLevel=1 -XX:ReservedCodeCacheSize=240m</test.jitOptions>
-    <!-- One JVM of unit tests per 8 cores and one cluster of processes per 5, and at least one. -->
+    <!-- One JVM of unit tests per 8 cores and one cluster of processes per 4, and at least one. -->
     <test.unitForkCount>0.125C</test.unitForkCount>
-    <test.processForkCount>0.2C</test.processForkCount>
+    <test.processForkCount>0.25C</test.processForkCount>
     <lint.test>-Xplugin:ErrorProne -XepExcludedPaths:.*/generated-(test-)?sources/.* -Xep:NullAway:OFF</lint.test>
     <lint.main>-Xplugin:ErrorProne -XepExcludedPaths:.*/generated-sources/.* -Xep:NullAway:ERROR -XepOpt:NullAway:AnnotatedPackages=io.keyflow -XepOpt:NullAway:JSpecifyMode=true -XepOpt:NullAway:JSpecifyJDKModels=true</lint.main>
     <argLine>${test.jitOptions} -XX:+EnableDynamicAgentLoading --enable-native-access=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow</argLine>

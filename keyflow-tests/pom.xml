@@ -113,6 +113,9 @@
         <artifactId>maven-surefire-plugin</artifactId>
         <configuration>
           <argLine>-Xmx8g -XX:+UseParallelGC ${argLine}</argLine>
+          <forkCount>${test.processForkCount}</forkCount>
+          <runOrder>balanced</runOrder>
+          <runOrderStatisticsFileChecksum>simulation</runOrderStatisticsFileChecksum>
           <systemPropertyVariables>
             <!-- The simulation injects thousands of faults, which every node would log. -->
             <org.slf4j.simpleLogger.log.io.keyflow>off</org.slf4j.simpleLogger.log.io.keyflow>

@@ -26,22 +26,20 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.params.Parameter;
-import org.junit.jupiter.params.ParameterizedClass;
-import org.junit.jupiter.params.provider.ValueSource;
 import tools.jackson.databind.JsonNode;
 
-/** Continues the clusters that {@code release-0.1.0/README.md} describes. */
-@ParameterizedClass
-@ValueSource(strings = {"0.1.0/4909ef5", "0.1.0/c92d8e4", "0.2.0/472c5287", "0.2.1/084e2116"})
+/**
+ * Continues the clusters that {@code release-0.1.0/README.md} describes. Each stored format version
+ * has a subclass, so that they run in parallel.
+ */
 @Tag("long")
-class ReleaseCompatibilityIT {
+abstract class ReleaseCompatibilityIT {
   private static final int KEY_COUNT = 50;
   private static final long START_MILLIS = 1_767_225_600_000L;
   private static final long HOUR_MILLIS = 3_600_000;
   private static final int STORED_EVENT_COUNT = 1150;
 
-  @Parameter String versionAndCommit;
+  private final String versionAndCommit;
 
   @TempDir(cleanup = CleanupMode.ON_SUCCESS)
   Path directory;
@@ -52,6 +50,10 @@ class ReleaseCompatibilityIT {
               .boxed()
               .toList());
   private ReleasedCluster release;
+
+  ReleaseCompatibilityIT(String versionAndCommit) {
+    this.versionAndCommit = versionAndCommit;
+  }
 
   @BeforeEach
   void extractRelease() throws IOException {
