@@ -62,6 +62,7 @@ Each bug of 0.2.0 has a file of its own, which the table omits: `bug-NNN-*.md` b
 | | [owner-record-versions](owner-record-versions.md) | The owner record on a versioned bucket |
 | | [fallback-wait](fallback-wait.md) | How long a fallback waits for input |
 | | [checkpoint-log](checkpoint-log.md) | Saving every second: entries, writers, and snapshots as compaction |
+| | [kept-parts](kept-parts.md) | Saving a large entry in spite of handoffs, late workers and losses |
 | | [slow-store](slow-store.md) | Timeouts that count from the last progress |
 | Control plane | [coordinator](coordinator.md) | Level-triggered control and unhealthy workers |
 | | [changing-the-job](changing-the-job.md) | How a worker replaces its job without a restart: tasks, backups, views, the warm-up and unloading |

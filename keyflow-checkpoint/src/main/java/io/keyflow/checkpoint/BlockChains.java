@@ -67,6 +67,20 @@ public final class BlockChains {
     return objects;
   }
 
+  /** Returns {@code objects} without the blocks that a later one of them supersedes. */
+  public static List<CheckpointObject> removeSupersededBlocks(List<CheckpointObject> objects) {
+    Map<String, BitSet> supersededByStage = new HashMap<>();
+    List<CheckpointObject> result = new ArrayList<>();
+    for (CheckpointObject object : objects.reversed()) {
+      CheckpointObject remaining = removeBlocks(object, supersededByStage);
+      if (remaining.getStagesCount() + remaining.getOutputsCount() > 0) {
+        result.add(remaining);
+      }
+      addKeyGroups(object, StageBlocks::getSelfContained, supersededByStage);
+    }
+    return result.reversed();
+  }
+
   /** Output is listed only in the manifest of the checkpoint that wrote it. */
   public static CheckpointObject removeOutput(CheckpointObject object) {
     return object.getOutputsCount() == 0 ? object : object.toBuilder().clearOutputs().build();

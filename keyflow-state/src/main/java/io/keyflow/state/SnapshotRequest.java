@@ -1,6 +1,7 @@
 package io.keyflow.state;
 
 import java.util.BitSet;
+import java.util.Map;
 
 /**
  * What a store must produce at one barrier.
@@ -12,6 +13,8 @@ import java.util.BitSet;
  * @param needsChanges whether to produce {@link BarrierSnapshot#changes}
  * @param seedKeyGroups those whose block in the changes is self-contained. Read only while the
  *     snapshot is being started; may list key groups that the store does not hold
+ * @param keptKeyGroupsById disjoint sets of key groups whose logged deltas apply to the aborted
+ *     entry with that ID, instead of the durable checkpoint (D5)
  */
 public record SnapshotRequest(
     long checkpointId,
@@ -20,7 +23,28 @@ public record SnapshotRequest(
     long snapshotBaseId,
     SnapshotMode mode,
     boolean needsChanges,
-    BitSet seedKeyGroups) {
+    BitSet seedKeyGroups,
+    Map<Long, BitSet> keptKeyGroupsById) {
+  /** Creates a request whose logged deltas all apply to the durable checkpoint. */
+  public SnapshotRequest(
+      long checkpointId,
+      long baseCheckpointId,
+      boolean isLogged,
+      long snapshotBaseId,
+      SnapshotMode mode,
+      boolean needsChanges,
+      BitSet seedKeyGroups) {
+    this(
+        checkpointId,
+        baseCheckpointId,
+        isLogged,
+        snapshotBaseId,
+        mode,
+        needsChanges,
+        seedKeyGroups,
+        Map.of());
+  }
+
   /** Creates a request of a job without a checkpoint log, whose base is therefore a snapshot. */
   public SnapshotRequest(
       long checkpointId,
@@ -36,6 +60,16 @@ public record SnapshotRequest(
   public static SnapshotRequest withoutChanges(
       long checkpointId, long baseCheckpointId, SnapshotMode mode) {
     return new SnapshotRequest(checkpointId, baseCheckpointId, mode, false, new BitSet());
+  }
+
+  /** Returns the checkpoint to which a logged delta of {@code keyGroup} applies. */
+  public long getLoggedBaseId(int keyGroup) {
+    for (Map.Entry<Long, BitSet> kept : keptKeyGroupsById.entrySet()) {
+      if (kept.getValue().get(keyGroup)) {
+        return kept.getKey();
+      }
+    }
+    return baseCheckpointId;
   }
 
   /** Returns whether to produce {@link BarrierSnapshot#stored}. */

@@ -64,6 +64,10 @@ final class Acknowledgements<T> {
         .toList();
   }
 
+  boolean hasReceived(WorkerSession worker) {
+    return received.containsKey(worker);
+  }
+
   T getReceived(WorkerSession worker) {
     return requireNonNull(received.get(worker));
   }

@@ -6,6 +6,7 @@ import io.keyflow.coordinator.leader.LeaderContext;
 import io.keyflow.coordinator.membership.WorkerSession;
 import io.keyflow.coordinator.metadata.InputPositions;
 import io.keyflow.coordinator.metadata.MetadataQueries;
+import io.keyflow.protocol.assignment.KeyGroupSets;
 import io.keyflow.protocol.control.ReplicationAcknowledgement;
 import io.keyflow.protocol.control.WorkerAssignment;
 import io.keyflow.protocol.manifest.InputPosition;
@@ -13,6 +14,7 @@ import io.keyflow.protocol.metadata.ClusterMetadata;
 import io.keyflow.protocol.metadata.Holding;
 import io.keyflow.protocol.metadata.ReplicatedCheckpoint;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -108,6 +110,23 @@ final class Barrier {
   Optional<String> findSplitMismatch(WorkerSession worker, InputPosition input) {
     return InputPositions.findSplitMismatch(input, requireNonNull(shares.get(worker)))
         .map(mismatch -> worker.getName() + " " + mismatch);
+  }
+
+  /** Returns what the next entry can build on, if this barrier's upload ends now (D5). */
+  KeptParts collectKeptParts(Upload entry) {
+    if (entry.mustDiscardObjects()) {
+      return KeptParts.NONE;
+    }
+    if (!snapshots.haveAllAnswered()) {
+      return entry.getKeptParts();
+    }
+    var storedKeyGroups = new BitSet();
+    for (WorkerSession worker : entry.listStoredWorkers()) {
+      storedKeyGroups.or(KeyGroupSets.decode(snapshots.getReceived(worker).getKeyGroups()));
+    }
+    return entry
+        .getKeptParts()
+        .withEntry(Manifests.listObjects(entry.getObjects().listReceived()), storedKeyGroups);
   }
 
   /** Every worker must have acknowledged its snapshot. */

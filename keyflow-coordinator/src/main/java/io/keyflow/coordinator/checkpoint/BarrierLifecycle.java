@@ -17,7 +17,9 @@ import io.keyflow.protocol.control.CheckpointDecline;
 import io.keyflow.protocol.control.CheckpointProgress;
 import io.keyflow.protocol.control.CoordinatorMessage;
 import io.keyflow.protocol.control.ReplicationAcknowledgement;
+import io.keyflow.protocol.manifest.CheckpointObject;
 import io.keyflow.protocol.manifest.InputPosition;
+import io.keyflow.protocol.metadata.Attempt;
 import io.keyflow.protocol.metadata.ClusterMetadata;
 import io.keyflow.protocol.metadata.CompleteCheckpoint;
 import io.keyflow.protocol.metadata.Handoff;
@@ -28,7 +30,9 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.BiConsumer;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -71,6 +75,10 @@ final class BarrierLifecycle implements LeaderComponent {
   /** The log entry of the barrier in the phase COMMITTING. */
   private CompleteCheckpoint completion = CompleteCheckpoint.getDefaultInstance();
 
+  private KeptParts keptParts = KeptParts.NONE;
+  private long observedAttempt;
+  private String observedFingerprint = "";
+
   /** 0 unless the latest write completes a replicated checkpoint. */
   private long replicationWriteDeadlineNanos;
 
@@ -105,6 +113,19 @@ final class BarrierLifecycle implements LeaderComponent {
     return compactor;
   }
 
+  /** Returns the parts of aborted entries on which the next one builds. */
+  KeptParts getKeptParts() {
+    return keptParts;
+  }
+
+  /** Returns the objects of aborted entries that a checkpoint may yet refer to (K4). */
+  Set<String> listKeptObjectNames() {
+    return Stream.concat(Stream.of(keptParts), findUpload().map(Upload::getKeptParts).stream())
+        .flatMap(parts -> parts.objects().stream())
+        .map(CheckpointObject::getName)
+        .collect(Collectors.toSet());
+  }
+
   /** Returns the latest barrier if it is in its first stage. */
   Optional<Barrier> findBarrierInFlight() {
     return barriers.isEmpty() || !barriers.getLast().getPhase().isFirstStage()
@@ -118,6 +139,14 @@ final class BarrierLifecycle implements LeaderComponent {
 
   Optional<Upload> findUpload() {
     return barriers.stream().flatMap(barrier -> Stream.ofNullable(barrier.getUpload())).findFirst();
+  }
+
+  /** Returns whether the barrier of {@code upload} has passed, so that no later one ends it. */
+  boolean isAligned(Upload upload) {
+    Barrier barrier = findBarrier(upload.getAttempt().value(), upload.getId().value());
+    return barrier != null
+        && barrier.getPhase() != BarrierPhase.ALIGNING
+        && barrier.getPhase() != BarrierPhase.CANCELLING;
   }
 
   /** Follows a barrier whose ID is in the log (C1). The caller triggers the workers. */
@@ -173,7 +202,12 @@ final class BarrierLifecycle implements LeaderComponent {
     updateUpload(
         worker,
         findBarrier(message.getAttempt(), message.getCheckpointId()),
-        (_, upload) -> upload.recordProgress(worker, context.getNowNanos()));
+        (_, upload) -> {
+          if (message.getLargePart()) {
+            upload.recordLargePart(worker);
+          }
+          upload.recordProgress(worker, context.getNowNanos());
+        });
   }
 
   void recordDecline(WorkerSession worker, CheckpointDecline message) {
@@ -195,6 +229,23 @@ final class BarrierLifecycle implements LeaderComponent {
     for (Barrier barrier : List.copyOf(barriers)) {
       applyLog(barrier, context.getMetadata());
     }
+    discardInvalidParts(context.getMetadata());
+  }
+
+  /** Kept parts are valid only while the live state descends from their barriers. */
+  private void discardInvalidParts(ClusterMetadata metadata) {
+    Attempt attempt = metadata.getAttempt();
+    long lastId = keptParts.getLastCheckpointId();
+    boolean continuesState =
+        attempt.getNumber() == observedAttempt
+            || (attempt.getNumber() == observedAttempt + 1
+                && attempt.getReplicatedCheckpointId() >= lastId
+                && metadata.getJob().getFingerprint().equals(observedFingerprint));
+    if (!continuesState || MetadataQueries.getDurableCheckpointId(metadata).value() >= lastId) {
+      keptParts = KeptParts.NONE;
+    }
+    observedAttempt = attempt.getNumber();
+    observedFingerprint = metadata.getJob().getFingerprint();
   }
 
   /** Takes the transitions that follow from the members and the time. Call it in every step. */
@@ -241,7 +292,7 @@ final class BarrierLifecycle implements LeaderComponent {
           barrier,
           hasAttemptEnded
               ? "attempt %d started".formatted(context.getAttemptNumber().value())
-              : "a handoff could wait no longer");
+              : "a handoff superseded its alignment");
     }
   }
 
@@ -320,7 +371,18 @@ final class BarrierLifecycle implements LeaderComponent {
         && context.getLoop().hasElapsed(upload.getProgressNanos(), LATE_ANSWER_TIMEOUT)) {
       return Optional.of("it made no progress after the leader had changed");
     }
-    return objects.findUnavailableWorker(membership);
+    return objects.findUnavailableWorker(membership).filter(_ -> !hasPartsToKeepInProgress(upload));
+  }
+
+  /** The workers that survive a loss finish their parts, so that the next entry is small (D5). */
+  private boolean hasPartsToKeepInProgress(Upload upload) {
+    long sinceNanos = context.getNowNanos() - UploadReporter.STALL_THRESHOLD.toNanos();
+    return !upload.getRoutes().isEmpty()
+        && isAligned(upload)
+        && upload.getObjects().getMissingWorkers().stream()
+            .anyMatch(
+                worker ->
+                    membership.isMember(worker) && upload.isProgressingSince(worker, sinceNanos));
   }
 
   private void writeManifest(Barrier barrier, Upload upload) {
@@ -386,10 +448,12 @@ final class BarrierLifecycle implements LeaderComponent {
   }
 
   private void failBarrier(Barrier barrier, String cause) {
-    if (barrier.getUpload() == null) {
+    Upload upload = barrier.getUpload();
+    if (upload == null) {
       announceAbort(barrier.getId());
       abortBarrier(barrier, cause);
     } else {
+      keptParts = barrier.collectKeptParts(upload);
       barrier.recordAbortCause(cause);
       recordSkipInFirstStage(barrier);
       barrier.changePhase(BarrierPhase.CANCELLING);

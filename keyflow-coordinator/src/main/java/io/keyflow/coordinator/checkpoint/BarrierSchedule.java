@@ -172,7 +172,9 @@ final class BarrierSchedule {
   }
 
   boolean isSnapshotDue(boolean isRequested) {
+    // A snapshot would compete with the repeated entry for the store, and be aborted with it.
     return loop.hasReached(snapshotRetryNanos)
+        && (isRequested || uploadFailureCount == 0 || !config.isLogEnabled())
         && (isRequested
             || isSnapshotAborted
             || loop.hasElapsed(lastSnapshotNanos, computeSnapshotInterval())

@@ -40,7 +40,7 @@ import org.jspecify.annotations.Nullable;
  * BarrierLifecycle} continues from there.
  */
 public final class CheckpointController implements LeaderComponent {
-  /** How long a handoff waits for the upload in progress, before it supersedes it. */
+  /** How long a handoff waits for the upload in progress, so that it can upload its own barrier. */
   private static final Duration HANDOFF_WAIT = Duration.ofSeconds(3);
 
   private final LeaderContext context;
@@ -102,6 +102,11 @@ public final class CheckpointController implements LeaderComponent {
     return lifecycle.isCommittingReplication();
   }
 
+  /** See {@link BarrierLifecycle#listKeptObjectNames}. */
+  public Set<String> listKeptObjectNames() {
+    return lifecycle.listKeptObjectNames();
+  }
+
   public boolean isFailingSince(CheckpointId firstId) {
     return uploads.isFailingSince(firstId);
   }
@@ -111,24 +116,34 @@ public final class CheckpointController implements LeaderComponent {
   }
 
   /**
-   * Proposes the checkpoint ID that commits a prepared handoff (H1). Only the store's owner has
-   * that barrier uploaded (M8). Call it in every step.
+   * Proposes the checkpoint ID that commits a prepared handoff (H1). That barrier is only
+   * replicated while an earlier one is being uploaded (D5), or if the leader does not own the store
+   * (M8). Call it in every step.
    */
   public void allocateHandoffBarrier(OwnershipEpoch epoch) {
     isHandoffWaiting = true;
-    if (canTrigger()
-        && lifecycle.findUpload().stream()
-            .allMatch(
-                upload ->
-                    hasElapsed(upload.getStartNanos(), HANDOFF_WAIT.plus(uploadSpread))
-                        && hasElapsed(upload.getAlignedNanos(), HANDOFF_WAIT))) {
-      proposeAllocation(
-          AllocateCheckpoint.newBuilder()
-              .setHandoffEpoch(epoch.value())
-              .setOnlyReplicated(!context.isStoreOwner())
-              .setLogged(
-                  context.isStoreOwner() && context.getConfig().checkpoint().isLogEnabled()));
+    Optional<Upload> upload = lifecycle.findUpload();
+    if (!canTrigger() || upload.filter(this::delaysHandoff).isPresent()) {
+      return;
     }
+    // The handoff's barrier ends an alignment, and so the upload that has waited for it (B2).
+    boolean keepsUpload = upload.filter(lifecycle::isAligned).isPresent();
+    // Every leader sends the same trigger, so it cannot name the kept parts.
+    boolean isUploaded =
+        context.isStoreOwner() && !keepsUpload && lifecycle.getKeptParts().isEmpty();
+    proposeAllocation(
+        AllocateCheckpoint.newBuilder()
+            .setHandoffEpoch(epoch.value())
+            .setOnlyReplicated(!isUploaded)
+            .setKeepsPendingCheckpoint(keepsUpload)
+            .setLogged(isUploaded && context.getConfig().checkpoint().isLogEnabled()));
+  }
+
+  private boolean delaysHandoff(Upload upload) {
+    return !hasElapsed(upload.getStartNanos(), HANDOFF_WAIT.plus(uploadSpread))
+        || !hasElapsed(
+            lifecycle.isAligned(upload) ? upload.getAlignedNanos() : upload.getProgressNanos(),
+            HANDOFF_WAIT);
   }
 
   /**
@@ -355,6 +370,7 @@ public final class CheckpointController implements LeaderComponent {
       proposeAllocation(
           AllocateCheckpoint.newBuilder()
               .setLogged(isLogged)
+              .setHasKeptParts(isLogged && !lifecycle.getKeptParts().isEmpty())
               .setStartsSnapshot(
                   isLogged && isSnapshotDue && (isUrgent || !schedule.shouldSaveBeforeSnapshot())));
     }
@@ -373,6 +389,9 @@ public final class CheckpointController implements LeaderComponent {
         createTrigger(metadata, allocation.getCheckpointId())
             .setBaseCheckpointId(MetadataQueries.getDurableCheckpointId(metadata).value())
             .setLogged(isLogged);
+    if (allocation.getHasKeptParts()) {
+      trigger.addAllKeptKeyGroups(lifecycle.getKeptParts().keyGroups());
+    }
     if (!isLogged || allocation.getStartsSnapshot()) {
       trigger
           .setSnapshotBaseId(MetadataQueries.getLatestSnapshotId(metadata).value())
@@ -426,6 +445,9 @@ public final class CheckpointController implements LeaderComponent {
     if (trigger.hasBaseCheckpointId()) {
       upload = createUpload(nowMillis, shares.keySet(), false);
       schedule.recordUpload(nowMillis, trigger.hasSnapshotBaseId());
+      if (trigger.getKeptKeyGroupsCount() > 0) {
+        upload.setKeptParts(lifecycle.getKeptParts());
+      }
       if (upload.isLogged()) {
         routeEntry(upload, shares.keySet());
       }
@@ -458,6 +480,7 @@ public final class CheckpointController implements LeaderComponent {
     // The barrier of an upload must have passed, and its participants must be the present ones.
     if (pendingId != 0
         && pendingId <= replicatedId
+        && !metadata.getPendingCheckpointHasKeptParts()
         && metadata.getOwnershipChangeCheckpointIdsList().stream()
             .allMatch(changeId -> changeId < pendingId)) {
       Map<WorkerSession, WorkerAssignment> shares = indexShares();

@@ -23,7 +23,9 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
+import java.util.Set;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 
 /**
@@ -38,6 +40,7 @@ public final class CheckpointRetention implements LeaderComponent {
   private static final int MAX_CONCURRENT_DELETIONS = 8;
 
   private final LeaderContext context;
+  private final Supplier<Set<String>> keptObjectNames;
   private final UnreferencedObjectFinder finder;
   private final CommandWriter writer;
   private final BlockingCaller listingCaller;
@@ -55,12 +58,16 @@ public final class CheckpointRetention implements LeaderComponent {
   private ClusterMetadata examinedMetadata = ClusterMetadata.getDefaultInstance();
   private List<CompletedCheckpoint> expiredCheckpoints = List.of();
 
-  public CheckpointRetention(LeaderContext context) {
+  /** {@code keptObjectNames} supplies the objects of aborted entries that are still needed. */
+  public CheckpointRetention(LeaderContext context, Supplier<Set<String>> keptObjectNames) {
     this.context = context;
+    this.keptObjectNames = keptObjectNames;
     this.finder = new UnreferencedObjectFinder(context.getStore());
     this.writer = new CommandWriter(context);
     this.observedUploadId = context.getMetadata().getLastUploadCheckpointId();
-    this.endedUploadId = observedUploadId - 1;
+    // The previous leader's last manifest may refer to the objects of earlier uploads.
+    this.endedUploadId =
+        context.getMetadata().getPendingCheckpointHasKeptParts() ? 0 : observedUploadId - 1;
     this.listingCaller = new BlockingCaller(context);
     this.deletionCallers =
         Stream.generate(() -> new BlockingCaller(context)).limit(MAX_CONCURRENT_DELETIONS).toList();
@@ -131,13 +138,14 @@ public final class CheckpointRetention implements LeaderComponent {
       // A checkpoint can be pinned while the command that discards it is in flight.
       List<CompletedCheckpoint> retained =
           Stream.concat(checkpoints.stream(), checkpointsByPinId.values().stream()).toList();
+      Set<String> keptNames = keptObjectNames.get();
       listingCaller.startCall(
           () -> findDeletableObjects(metadata, retained, endedId),
           names -> {
             sweptCheckpoints = compacted;
             sweptPendingSnapshotId = metadata.getPendingSnapshotId();
             sweptUploadId = endedId;
-            startDeletions(names);
+            startDeletions(names.stream().filter(name -> !keptNames.contains(name)).toList());
           });
     }
   }

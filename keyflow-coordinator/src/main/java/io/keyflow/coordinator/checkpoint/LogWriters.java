@@ -119,7 +119,9 @@ final class LogWriters {
       return entry.findDeclineCause().isPresent();
     }
     long sinceNanos = context.getNowNanos() - timeout.toNanos();
+    // No route avoids the write of a large part, and an abort would only start it again (D5).
     return context.getLoop().hasElapsed(entry.getAlignedNanos(), timeout)
+        && missing.stream().noneMatch(entry::hasLargePart)
         && missing.stream().noneMatch(worker -> entry.isProgressingSince(worker, sinceNanos));
   }
 

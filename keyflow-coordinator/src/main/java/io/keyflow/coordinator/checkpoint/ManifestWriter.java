@@ -19,6 +19,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -52,10 +53,15 @@ final class ManifestWriter {
     String baseName = MetadataQueries.getDurableCheckpoint(metadata).getManifestName();
     CompletedCheckpoint snapshot = MetadataQueries.getLatestSnapshot(metadata);
     List<CheckpointAcknowledgement> acknowledgements = upload.getObjects().listReceived();
-    List<CheckpointObject> newObjects = Manifests.listObjects(acknowledgements);
+    List<CheckpointObject> keptObjects = upload.getKeptParts().objects();
     writeManifest(
         upload,
         () -> {
+          List<CheckpointObject> newObjects =
+              BlockChains.removeSupersededBlocks(
+                  Stream.concat(
+                          keptObjects.stream(), Manifests.listObjects(acknowledgements).stream())
+                      .toList());
           Manifest base = readStoredManifest(baseName);
           Manifest.Builder manifest =
               Manifests.mergeAcknowledgements(
@@ -74,6 +80,7 @@ final class ManifestWriter {
                 upload.isLogged() ? base.getCheckpointId() : snapshot.getCheckpointId());
           }
           Manifest merged = manifest.build();
+          UploadCheck.verifyObjects(store, merged.getClusterId(), keptObjects);
           storeManifest(Manifests.getName(merged), merged, baseName);
           OwnerCheck.checkOwner(store, metadata);
           return merged;
@@ -119,6 +126,7 @@ final class ManifestWriter {
           if (failure instanceof UploadCheck.MissingObjectsException missing) {
             upload.rejectObjects(Set.copyOf(missing.getObjectNames()));
           }
+          upload.recordStoreError(failure.toString());
           onFailure.accept(failure);
         });
   }

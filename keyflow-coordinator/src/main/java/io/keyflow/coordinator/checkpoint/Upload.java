@@ -1,5 +1,7 @@
 package io.keyflow.coordinator.checkpoint;
 
+import static java.util.Objects.requireNonNull;
+
 import io.keyflow.coordinator.membership.WorkerSession;
 import io.keyflow.coordinator.status.CheckpointStatus;
 import io.keyflow.protocol.control.CheckpointAcknowledgement;
@@ -9,8 +11,10 @@ import io.keyflow.protocol.id.CheckpointId;
 import io.keyflow.protocol.manifest.Manifest;
 import io.keyflow.protocol.metadata.CompletedCheckpoint;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
@@ -36,7 +40,11 @@ final class Upload {
   private final Acknowledgements<CheckpointAcknowledgement> objects;
   private final Map<WorkerSession, String> declines = new LinkedHashMap<>();
   private final Map<WorkerSession, Long> progressNanosByWorker = new HashMap<>();
+  private final Set<WorkerSession> workersWithLargePart = new HashSet<>();
   private Map<WorkerSession, LogRoute> routes = Map.of();
+  private KeptParts keptParts = KeptParts.NONE;
+  private boolean hasMissingObjects;
+  private boolean isStoreFull;
   private boolean hasReplacedWorkers;
   private long alignedNanos;
   private long progressNanos;
@@ -89,6 +97,49 @@ final class Upload {
   /** Returns whether the worker is to write an object. */
   boolean isWriter(WorkerSession worker) {
     return !routes.getOrDefault(worker, LogRoute.getDefaultInstance()).hasWriter();
+  }
+
+  /** Returns the parts of aborted entries on which this one builds. */
+  KeptParts getKeptParts() {
+    return keptParts;
+  }
+
+  void setKeptParts(KeptParts parts) {
+    keptParts = parts;
+  }
+
+  /** Returns the workers whose parts of a routed entry are known to be in the store. */
+  List<WorkerSession> listStoredWorkers() {
+    Set<Long> finishedIncarnations = new HashSet<>();
+    List<WorkerSession> finished = routes.keySet().stream().filter(objects::hasReceived).toList();
+    finished.forEach(worker -> finishedIncarnations.add(worker.getIncarnation()));
+    return finished.stream()
+        .filter(
+            worker ->
+                isWriter(worker)
+                    || objects.getReceived(worker).hasObject()
+                    || finishedIncarnations.contains(
+                        requireNonNull(routes.get(worker)).getWriter().getIncarnation()))
+        .toList();
+  }
+
+  /** Returns whether the store has lost objects of this entry, or needs their space. */
+  boolean mustDiscardObjects() {
+    return hasMissingObjects || isStoreFull;
+  }
+
+  /** Notes the error of a failed write, which may show that the store is full. */
+  void recordStoreError(String message) {
+    isStoreFull |= FULL_STORE_ERROR.matcher(message).find();
+  }
+
+  void recordLargePart(WorkerSession worker) {
+    workersWithLargePart.add(worker);
+  }
+
+  /** Returns whether the worker writes its part itself, whatever its route is. */
+  boolean hasLargePart(WorkerSession worker) {
+    return workersWithLargePart.contains(worker);
   }
 
   /** Returns whether the upload is aborted only so that the next can take other routes (D4). */
@@ -168,11 +219,13 @@ final class Upload {
 
   void addDecline(WorkerSession worker, String message) {
     objects.addDecline(worker);
+    recordStoreError(message);
     declines.put(worker, "%s declined it: %s".formatted(worker.getName(), message));
   }
 
   /** Turns the acknowledgements of {@code objectNames} into declines. */
   void rejectObjects(Set<String> objectNames) {
+    hasMissingObjects = true;
     objects
         .removeReceived(
             acknowledgement -> objectNames.contains(acknowledgement.getObject().getName()))
@@ -190,7 +243,7 @@ final class Upload {
    */
   Optional<WorkerSession> findSoleFailingWorker() {
     if (objects.getMissingWorkers().size() + declines.size() != 1
-        || declines.values().stream().anyMatch(FULL_STORE_ERROR.asPredicate())
+        || isStoreFull
         || objects.listReceived().stream().noneMatch(CheckpointAcknowledgement::hasObject)) {
       return Optional.empty();
     }

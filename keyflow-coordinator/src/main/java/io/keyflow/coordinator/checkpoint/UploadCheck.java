@@ -3,6 +3,7 @@ package io.keyflow.coordinator.checkpoint;
 import io.keyflow.api.connector.CheckpointStore;
 import io.keyflow.api.connector.CheckpointStore.ObjectInfo;
 import io.keyflow.checkpoint.ObjectNames;
+import io.keyflow.protocol.manifest.CheckpointObject;
 import io.keyflow.protocol.manifest.Manifest;
 import java.io.IOException;
 import java.util.HashSet;
@@ -35,22 +36,30 @@ final class UploadCheck {
   /** Blocks for a listing and a size request. */
   static void verifyUploads(CheckpointStore store, Manifest manifest, String previousManifestName)
       throws IOException {
-    List<ObjectInfo> uploads =
+    List<CheckpointObject> uploads =
         manifest.getObjectsList().stream()
             .filter(object -> object.getCheckpointId() == manifest.getCheckpointId())
-            .map(object -> new ObjectInfo(object.getName(), object.getSizeBytes()))
             .toList();
     if (manifest.hasParent() || uploads.size() < manifest.getObjectsCount() || uploads.isEmpty()) {
       // The leader itself can have lost the store with the earlier objects.
       var _ = store.getObjectSize(previousManifestName);
     }
-    Set<ObjectInfo> stored =
-        new HashSet<>(
-            store.listAllObjects(
-                ObjectNames.getCheckpointPrefix(
-                    manifest.getClusterId(), manifest.getCheckpointId())));
+    verifyObjects(store, manifest.getClusterId(), uploads);
+  }
+
+  /** Blocks for one listing for each checkpoint that has written any of {@code objects}. */
+  static void verifyObjects(CheckpointStore store, String clusterId, List<CheckpointObject> objects)
+      throws IOException {
+    Set<ObjectInfo> stored = new HashSet<>();
+    for (long id : objects.stream().map(CheckpointObject::getCheckpointId).distinct().toList()) {
+      stored.addAll(store.listAllObjects(ObjectNames.getCheckpointPrefix(clusterId, id)));
+    }
     List<String> missingNames =
-        uploads.stream().filter(upload -> !stored.contains(upload)).map(ObjectInfo::name).toList();
+        objects.stream()
+            .filter(
+                object -> !stored.contains(new ObjectInfo(object.getName(), object.getSizeBytes())))
+            .map(CheckpointObject::getName)
+            .toList();
     if (!missingNames.isEmpty()) {
       throw new MissingObjectsException(missingNames);
     }

@@ -106,7 +106,7 @@ final class MetadataTransitions {
     next.setLastCheckpointId(command.getCheckpointId());
     if (command.getOnlyReplicated()) {
       next.setReservedCheckpointId(command.getCheckpointId());
-      if (command.getHandoffEpoch() != 0) {
+      if (command.getHandoffEpoch() != 0 && !command.getKeepsPendingCheckpoint()) {
         next.clearPendingCheckpointId().clearPendingCheckpointAttempt();
       }
     } else {
@@ -114,6 +114,7 @@ final class MetadataTransitions {
           .setLastUploadCheckpointId(command.getCheckpointId())
           .setPendingCheckpointTimeMillis(command.getTimeMillis())
           .setPendingCheckpointLogged(command.getLogged())
+          .setPendingCheckpointHasKeptParts(command.getHasKeptParts())
           .clearPendingCheckpointAttempt()
           .clearReservedCheckpointId();
       if (command.getStartsSnapshot() || !command.getLogged()) {

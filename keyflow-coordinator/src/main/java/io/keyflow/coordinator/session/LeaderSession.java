@@ -94,7 +94,8 @@ public final class LeaderSession implements ControlServer.Listener {
     var load = new LoadMonitor(context, membership, sourceAccess::getExcludedIncarnations);
     var backups = new BackupController(context, membership, load);
     checkpoints = new CheckpointController(context, membership, backups);
-    CheckpointRetention retention = new CheckpointRetention(context);
+    CheckpointRetention retention =
+        new CheckpointRetention(context, checkpoints::listKeptObjectNames);
     commands = new OperatorCommands(context, membership, load, checkpoints, retention);
     heldEvents = new HeldEventController(context, membership);
     deployments = new DeploymentController(context, membership, checkpoints);

@@ -11,7 +11,9 @@ import io.keyflow.state.table.Prefetcher;
 import io.keyflow.state.table.TableSchema;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -22,8 +24,9 @@ import org.jspecify.annotations.Nullable;
  * built in short steps between batches of events.
  *
  * <p>Invariant (K3): a logged delta holds the key group's deltas of every barrier since the durable
- * checkpoint, and a stored one those since the latest snapshot. If one of them is missing, the
- * block is self-contained, or the snapshot leaves the key group's blocks in the checkpoint log.
+ * checkpoint or its kept block (D5), and a stored one those since the latest snapshot. If one of
+ * them is missing, the block is self-contained, or the snapshot leaves the key group's blocks in
+ * the checkpoint log.
  *
  * <p>Thread ownership: the store's writer, which finishes or discards a snapshot before it starts
  * another or rolls back.
@@ -163,15 +166,19 @@ public final class Snapshotter {
   }
 
   private Function<CheckpointChain, BlockPlan> planLoggedBlocks(SnapshotRequest request) {
-    long baseId = request.baseCheckpointId();
     if (!request.isLogged()) {
       return _ -> BlockPlan.NONE;
     }
-    var interval = new DeltaInterval(history, baseId, chainsByKeyGroup.length);
-    return chain ->
-        baseId == durableCheckpointId && chain.canContinueLog(baseId)
-            ? interval.planDelta(chain)
-            : BlockPlan.BASE;
+    Map<Long, DeltaInterval> intervalsByBaseId = new HashMap<>();
+    return chain -> {
+      long baseId = request.getLoggedBaseId(chain.getGroup().getId());
+      if (request.baseCheckpointId() != durableCheckpointId || !chain.canContinueLog(baseId)) {
+        return BlockPlan.BASE;
+      }
+      return intervalsByBaseId
+          .computeIfAbsent(baseId, id -> new DeltaInterval(history, id, chainsByKeyGroup.length))
+          .planDelta(chain);
+    };
   }
 
   /**

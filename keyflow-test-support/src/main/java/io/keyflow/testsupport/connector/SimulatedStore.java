@@ -118,6 +118,17 @@ public final class SimulatedStore implements CheckpointStore {
     uploadDuration = duration;
   }
 
+  /**
+   * Delays each request until {@code duration} from now, with progress in every second. Unlike with
+   * {@link #setUploadDuration(Duration)}, the uploads of several views progress at the same time.
+   */
+  public void delayRequestsWithProgress(Duration duration) {
+    stall.activateFor(duration);
+    for (long seconds = 1; seconds <= duration.toSeconds(); seconds++) {
+      events.schedule(Duration.ofSeconds(seconds), () -> writtenBytes++);
+    }
+  }
+
   /** Reports the name of each object that this store or a node's view of it commits. */
   public void setWriteListener(Consumer<String> listener) {
     writeListener = listener;

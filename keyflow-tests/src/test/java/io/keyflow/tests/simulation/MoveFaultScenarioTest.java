@@ -85,7 +85,7 @@ class MoveFaultScenarioTest extends SimulationScenario {
   }
 
   @Test
-  void completesARequestedCheckpointThatAHandoffSupersedes() {
+  void completesARequestedCheckpointThatAHandoffPasses() {
     startServing(Map.of());
     getWorker(1).getStore().setUploadDuration(Duration.ofSeconds(8));
 
@@ -96,7 +96,9 @@ class MoveFaultScenarioTest extends SimulationScenario {
               return leader.takeCheckpoint();
             });
 
-    assertThat(eventTypes).contains("checkpoint_aborted");
+    assertThat(eventTypes)
+        .containsSubsequence("checkpoint_triggered", "handoff_switched", "checkpoint_completed")
+        .doesNotContain("checkpoint_aborted");
     assertThat(pin.checkpoint().getCheckpointId()).isEqualTo(getLatestCheckpointId());
     pin.close();
     getWorker(1).getStore().setUploadDuration(Duration.ZERO);

@@ -2,16 +2,22 @@ package io.keyflow.tests.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.keyflow.checkpoint.ManifestStore;
 import io.keyflow.coordinator.operation.CoordinatorOperations;
 import io.keyflow.coordinator.status.CheckpointStatus;
 import io.keyflow.coordinator.status.WaitReason;
-import io.keyflow.testsupport.ExpectedFailure;
+import io.keyflow.protocol.manifest.CheckpointObject;
+import io.keyflow.protocol.manifest.Manifest;
+import io.keyflow.tests.simulation.cluster.SimulatedWorker;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class SlowStoreScenarioTest extends SimulationScenario {
@@ -54,24 +60,125 @@ class SlowStoreScenarioTest extends SimulationScenario {
     driver.verifyFinalState();
   }
 
-  @Test
-  @ExpectedFailure(bug = "slow-store-starves-checkpoints", message = "discarded uploads")
-  void keepsAnUploadThatProgressesWhenAHandoffIsDue() {
-    startCluster(3);
-    List<Object> abortCauses = new ArrayList<>();
+  @ParameterizedTest
+  @CsvSource({"true, true", "true, false", "false, true", "false, false"})
+  void keepsAnUploadThatProgressesWhenAHandoffIsDue(boolean hasLog, boolean isJoin) {
+    startCluster(3, 1, configureLog(hasLog, Map.of()));
+    long slowId = startSlowUploads(List.of(getWorker(0)), 30);
+    List<Long> savedIdsAtSwitch = new ArrayList<>();
     cluster.addCoordinatorEventListener(
-        (type, fields) -> {
-          if (type.equals("checkpoint_aborted")) {
-            abortCauses.add(fields.get("cause"));
+        (type, _) -> {
+          if (type.equals("handoff_switched")) {
+            savedIdsAtSwitch.add(getLatestCheckpointId());
           }
         });
-    events.schedule(Duration.ofSeconds(5), () -> cluster.startWorker(3));
+    events.schedule(
+        Duration.ofSeconds(12),
+        () -> {
+          if (isJoin) {
+            cluster.startWorker(3);
+          } else {
+            var _ = getWorker(0).getController().requestDrain();
+          }
+        });
 
-    takeCheckpointWithSlowUpload(Duration.ofSeconds(30));
+    driver.waitUntil(() -> "the slow checkpoint", () -> getLatestCheckpointId() > slowId);
 
-    assertThat(abortCauses)
-        .as("discarded uploads")
-        .doesNotContain("a handoff could wait no longer");
+    assertThat(cluster.getEventCount("checkpoint_aborted")).as("discarded uploads").isZero();
+    assertThat(savedIdsAtSwitch).as("the handoff has not waited").containsExactly(slowId);
+    driver.verifyFinalState();
+    assertNoRollback();
+  }
+
+  @Test
+  void keepsThePartsThatSurvivorsFinishAfterALoss() {
+    startCluster(4);
+    List<Manifest> manifests = recordManifests();
+    long savedId = startSlowUploads(cluster.getWorkers(), 10);
+    events.schedule(Duration.ofSeconds(5), () -> getWorker(0).getProcess().loseMachine());
+
+    driver.waitUntil(() -> "a checkpoint", () -> getLatestCheckpointId() > savedId);
+
+    assertThat(cluster.getEventCount("checkpoint_aborted")).isOne();
+    assertThat(listKeptObjects(manifests, savedId)).hasSize(3);
+    waitForSnapshot();
+    driver.verifyFinalState();
+  }
+
+  @Test
+  void keepsTheOtherWritersPartsWhenOneIsLate() {
+    startCluster(4);
+    List<Manifest> manifests = recordManifests();
+    driver.waitForCheckpoint();
+    long savedId = getLatestCheckpointId();
+    getWorker(0).getStore().getStall().activateFor(Duration.ofSeconds(20));
+
+    driver.waitUntil(() -> "a checkpoint", () -> getLatestCheckpointId() > savedId);
+
+    assertThat(listKeptObjects(manifests, savedId)).hasSize(3);
+    driver.verifyFinalState();
+    assertNoRollback();
+  }
+
+  @Test
+  void discardsKeptPartsInAFallback() {
+    startCluster(6);
+    List<Manifest> manifests = recordManifests();
+    driver.waitForCheckpoint();
+    long savedId = getLatestCheckpointId();
+    getWorker(0).getStore().getStall().activateFor(Duration.ofSeconds(20));
+    cluster.addCoordinatorEventListener(
+        (type, _) -> {
+          if (type.equals("checkpoint_aborted") && cluster.getEventCount(type) <= 1) {
+            cluster.getBackups(getWorker(1)).getFirst().getProcess().loseMachine();
+            getWorker(1).getProcess().loseMachine();
+          }
+        });
+
+    driver.waitUntil(() -> "a checkpoint", () -> getLatestCheckpointId() > savedId);
+
+    assertThat(cluster.getMetadata().getAttempt().getReplicatedCheckpointId()).isZero();
+    assertThat(listKeptObjects(manifests, savedId)).isEmpty();
+    driver.verifyFinalState();
+  }
+
+  /** Makes the next uploads of {@code workers} slow, and returns the durable checkpoint. */
+  private long startSlowUploads(List<SimulatedWorker> workers, int seconds) {
+    driver.waitForCheckpoint();
+    for (SimulatedWorker worker : workers) {
+      worker.getStore().delayRequestsWithProgress(Duration.ofSeconds(seconds));
+    }
+    return getLatestCheckpointId();
+  }
+
+  /** Returns a list that receives the stored manifest of each later checkpoint. */
+  private List<Manifest> recordManifests() {
+    List<Manifest> manifests = new ArrayList<>();
+    var store = new ManifestStore(cluster.getStore().createFaultFreeView());
+    cluster.addCoordinatorEventListener(
+        (type, fields) -> {
+          if (type.equals("checkpoint_completed")) {
+            try {
+              manifests.add(store.readStoredManifest((String) fields.get("manifest")));
+            } catch (IOException e) {
+              throw new UncheckedIOException(e);
+            }
+          }
+        });
+    return manifests;
+  }
+
+  /** Returns the objects of aborted entries in the checkpoint that follows {@code previousId}. */
+  private static List<CheckpointObject> listKeptObjects(List<Manifest> manifests, long previousId) {
+    Manifest manifest =
+        manifests.stream()
+            .filter(candidate -> candidate.getCheckpointId() > previousId)
+            .findFirst()
+            .orElseThrow();
+    return manifest.getObjectsList().stream()
+        .filter(object -> object.getCheckpointId() > previousId)
+        .filter(object -> object.getCheckpointId() < manifest.getCheckpointId())
+        .toList();
   }
 
   private void takeCheckpointWithSlowUpload(Duration duration) {

@@ -2,6 +2,7 @@ package io.keyflow.worker.shuffle;
 
 import io.keyflow.operators.record.RecordLayout;
 import io.keyflow.protocol.backup.TableVersions;
+import io.keyflow.protocol.control.KeptKeyGroups;
 import io.keyflow.protocol.id.CheckpointId;
 import io.keyflow.routing.KeyGroups;
 import io.keyflow.worker.shuffle.ShuffleMessage.Credit;
@@ -26,7 +27,9 @@ import java.util.List;
  *           | 4 epoch:i64 hopCount:u8 creditCount:u16 credit* (channel:u16 element)*
  *           | 5 tableVersions:protobuf
  * credit    = channel:u16 limit:i64 pauseRequest:u8
- * element   = 1 size:i32 records | 2 checkpoint:i64 base:i64 sourceTime:i64 jobTime:i64
+ * element   = 1 size:i32 records
+ *           | 2 checkpoint:i64 base:i64 logged:u8 snapshotBase:i64
+ *               keptCount:u8 (size:i32 keptKeyGroups:protobuf)* sourceTime:i64 jobTime:i64
  *           | 3 watermark caughtUp:u8 replayed:u8 readUpTo:i64 due:i64
  * watermark = millis:i64 idle:u8 idleReadUpTo:i64 timerLimit:i64 firstJump:i64
  *             event:i64
@@ -43,7 +46,7 @@ final class ShuffleCodec {
   private static final byte BARRIER = 2;
   private static final byte PROGRESS = 3;
 
-  /** No header, credit or element has more bytes than this apart from its records. */
+  /** No header, credit or element has more bytes than this apart from records and key groups. */
   private static final int MAX_FIELD_BYTES = 64;
 
   private static final List<PauseRequest> PAUSE_REQUESTS = List.of(PauseRequest.values());
@@ -141,9 +144,9 @@ final class ShuffleCodec {
             .writeLong(barrier.checkpointId().value())
             .writeLong(barrier.savePlan().baseCheckpointId().value())
             .writeBoolean(barrier.savePlan().isLogged())
-            .writeLong(barrier.savePlan().snapshotBaseId().value())
-            .writeLong(barrier.sourceTimeMillis())
-            .writeLong(barrier.jobTimeMillis());
+            .writeLong(barrier.savePlan().snapshotBaseId().value());
+        encodeKeptKeyGroups(barrier.savePlan().keptKeyGroups(), frame);
+        frame.writeLong(barrier.sourceTimeMillis()).writeLong(barrier.jobTimeMillis());
       }
       case Progress progress -> {
         encodeWatermark(progress.eventTime(), frame.writeByte(PROGRESS));
@@ -167,7 +170,8 @@ final class ShuffleCodec {
               new SavePlan(
                   new CheckpointId(frame.readLong()),
                   frame.readBoolean(),
-                  new CheckpointId(frame.readLong())),
+                  new CheckpointId(frame.readLong()),
+                  decodeKeptKeyGroups(frame)),
               frame.readLong(),
               frame.readLong());
       case PROGRESS ->
@@ -180,6 +184,26 @@ final class ShuffleCodec {
               frame.readInt());
       default -> throw new IOException("Unknown shuffle element type " + type);
     };
+  }
+
+  private static void encodeKeptKeyGroups(List<KeptKeyGroups> sets, ByteBuf frame) {
+    frame.writeByte(sets.size());
+    for (KeptKeyGroups set : sets) {
+      frame.writeInt(set.getSerializedSize()).writeBytes(set.toByteArray());
+    }
+  }
+
+  private static List<KeptKeyGroups> decodeKeptKeyGroups(ByteBuf frame) throws IOException {
+    var sets = new ArrayList<KeptKeyGroups>(0);
+    for (int remaining = frame.readUnsignedByte(); remaining > 0; remaining--) {
+      int sizeBytes = frame.readInt();
+      if (sizeBytes < 0) {
+        throw new IOException(
+            "The size of a barrier's key groups is %d bytes".formatted(sizeBytes));
+      }
+      sets.add(KeptKeyGroups.parseFrom(frame.readSlice(sizeBytes).nioBuffer()));
+    }
+    return sets;
   }
 
   private RecordBatch decodeBatch(ByteBuf frame) throws IOException {

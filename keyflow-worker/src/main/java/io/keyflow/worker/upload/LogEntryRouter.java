@@ -22,8 +22,8 @@ import org.jspecify.annotations.Nullable;
  * (D4). A writer uploads its entry with the parts of other workers. Any other worker sends its part
  * to a writer, and acknowledges the checkpoint once the writer has it.
  *
- * <p>Nothing is repeated here. If a part or an object is late, the leader aborts the checkpoint,
- * and the next entry has its changes and its output too.
+ * <p>Nothing is repeated here. If a part or an object is late and another route may avoid that, the
+ * leader aborts the checkpoint, and the next entry has its changes and its output too.
  *
  * <p>Thread ownership: the control thread.
  */
@@ -103,6 +103,9 @@ public final class LogEntryRouter {
       sendPart(entry, route);
     } else if (received.size() == route.getPartCount()) {
       waiting = null;
+      if (entry.snapshot().computeSizeBytes() > MAX_PART_BYTES) {
+        uploader.reportLargePart(entry.snapshot());
+      }
       uploader.uploadEntry(
           entry.snapshot(),
           received.stream()
@@ -123,6 +126,7 @@ public final class LogEntryRouter {
           entryRoute.getWriter(),
           LogPart.newBuilder().setCheckpointId(entryRoute.getCheckpointId()).build(),
           () -> {});
+      uploader.reportLargePart(snapshot);
       uploader.uploadEntry(snapshot, List.of(), entry.objectName());
       return;
     }

@@ -236,18 +236,27 @@ public final class SnapshotUploader {
             PROGRESS_INTERVAL,
             () -> {
               if (store.getWrittenBytes() > writtenBytes) {
-                WorkerSnapshot awaited = (waiting == null ? upload : waiting).snapshot;
-                leader.accept(
-                    WorkerMessage.newBuilder()
-                        .setCheckpointProgress(
-                            CheckpointProgress.newBuilder()
-                                .setCompaction(isCompaction)
-                                .setAttempt(awaited.attempt().value())
-                                .setCheckpointId(awaited.checkpointId().value()))
-                        .build());
+                sendProgress((waiting == null ? upload : waiting).snapshot, false);
               }
               scheduleProgressReport(upload);
             });
+  }
+
+  /** Tells the leader that no other writer could take {@code entry} over (D5). */
+  void reportLargePart(WorkerSnapshot entry) {
+    sendProgress(entry, true);
+  }
+
+  private void sendProgress(WorkerSnapshot snapshot, boolean isLargePart) {
+    leader.accept(
+        WorkerMessage.newBuilder()
+            .setCheckpointProgress(
+                CheckpointProgress.newBuilder()
+                    .setCompaction(isCompaction)
+                    .setLargePart(isLargePart)
+                    .setAttempt(snapshot.attempt().value())
+                    .setCheckpointId(snapshot.checkpointId().value()))
+            .build());
   }
 
   private void finishUpload(SnapshotUpload upload, Runnable reportOutcome) {

@@ -7,7 +7,9 @@ import com.code_intelligence.jazzer.junit.FuzzTest;
 import io.keyflow.api.codec.ByteWriter;
 import io.keyflow.operators.record.RecordLayout;
 import io.keyflow.operators.record.RecordMetadata;
+import io.keyflow.protocol.control.KeptKeyGroups;
 import io.keyflow.protocol.id.CheckpointId;
+import io.keyflow.protocol.manifest.KeyGroupSet;
 import io.keyflow.worker.shuffle.ShuffleMessage.Credit;
 import io.keyflow.worker.shuffle.ShuffleMessage.Delivery;
 import io.keyflow.worker.shuffle.ShuffleMessage.Transfer;
@@ -34,7 +36,15 @@ class ShuffleCodecTest {
         createTransfer(
             new Barrier(
                 new CheckpointId(9),
-                new SavePlan(new CheckpointId(7), true, new CheckpointId(3)),
+                new SavePlan(
+                    new CheckpointId(7),
+                    true,
+                    new CheckpointId(3),
+                    List.of(
+                        KeptKeyGroups.newBuilder()
+                            .setCheckpointId(8)
+                            .setKeyGroups(KeyGroupSet.newBuilder().addRuns(2).addRuns(5))
+                            .build())),
                 -5,
                 11),
             new Progress(new Watermark(12, false, -3, 13, 15, 11), true, false, -34, 56, 5));

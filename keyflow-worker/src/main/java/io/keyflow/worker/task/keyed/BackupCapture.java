@@ -70,7 +70,8 @@ final class BackupCapture {
             barrier.savePlan().hasSnapshot() ? SnapshotMode.INCREMENTAL : SnapshotMode.NONE,
             needsChanges,
             selectSeeds(
-                feed.getUnseededKeyGroups(stageIndex), keyGroups, quota, feed.isInHandoff())),
+                feed.getUnseededKeyGroups(stageIndex), keyGroups, quota, feed.isInHandoff()),
+            barrier.savePlan().decodeKeptKeyGroups()),
         changes ->
             feed.sendChanges(
                 new BackupFeed.TaskChanges(
