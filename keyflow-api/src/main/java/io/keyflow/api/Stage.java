@@ -4,17 +4,21 @@ import static java.util.stream.Collectors.toSet;
 
 import io.keyflow.api.codec.Codec;
 import io.keyflow.api.function.KeyedFunction;
+import io.keyflow.api.function.ParameterizedViewFunction;
 import io.keyflow.api.function.TimerFunction;
 import io.keyflow.api.function.ViewFunction;
 import io.keyflow.api.graph.Edge;
 import io.keyflow.api.graph.InputOrigins;
 import io.keyflow.api.graph.PagedState;
+import io.keyflow.api.graph.ParameterizedView;
+import io.keyflow.api.graph.SortedPages;
 import io.keyflow.api.graph.StageContext;
 import io.keyflow.api.graph.StageInput;
 import io.keyflow.api.graph.StageNode;
 import io.keyflow.api.graph.View;
 import io.keyflow.api.state.ListStateDescriptor;
 import io.keyflow.api.state.MapStateDescriptor;
+import io.keyflow.api.state.SortedMapStateDescriptor;
 import io.keyflow.api.state.StateDescriptor;
 import io.keyflow.api.state.ValueStateDescriptor;
 import io.keyflow.api.time.LatePolicy;
@@ -22,6 +26,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.BiFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -63,6 +68,19 @@ public final class Stage<O> extends EventStream<O> {
     return this;
   }
 
+  /**
+   * Adds a view whose queries have parameters: the scalar fields of the record {@code P}, under
+   * their JSON names. A query may omit the optional ones. The record's constructor refuses a query
+   * by throwing.
+   */
+  public <P, V> Stage<O> withView(
+      String viewName,
+      Codec<P> parameterCodec,
+      Codec<V> codec,
+      ParameterizedViewFunction<P, V> function) {
+    return withView(viewName, codec, new ParameterizedView<>(viewName, parameterCodec, function));
+  }
+
   /** Adds a view that returns the value of a declared state. */
   public <V> Stage<O> withView(String viewName, ValueStateDescriptor<V> descriptor) {
     checkDeclared(viewName, descriptor);
@@ -81,6 +99,28 @@ public final class Stage<O> extends EventStream<O> {
       String viewName, MapStateDescriptor<?, V> descriptor, int pageSize) {
     checkDeclared(viewName, descriptor);
     return withView(viewName, descriptor.valueCodec(), new PagedState<>(descriptor, pageSize));
+  }
+
+  /**
+   * Adds a view that returns a declared sorted map in ordered pages. A query's parameters {@code
+   * limit} (by default {@code pageSize}), {@code order}, {@code from} and {@code to} select them.
+   */
+  public <K, V> Stage<O> withPagedView(
+      String viewName, SortedMapStateDescriptor<K, V> descriptor, int pageSize) {
+    checkDeclared(viewName, descriptor);
+    return withView(
+        viewName, descriptor.valueCodec(), new SortedPages<K, V, V>(descriptor, pageSize, null));
+  }
+
+  /** Adds an ordered paged view whose items {@code itemMapper} computes from the entries. */
+  public <K, V, I> Stage<O> withPagedView(
+      String viewName,
+      SortedMapStateDescriptor<K, V> descriptor,
+      int pageSize,
+      Codec<I> itemCodec,
+      BiFunction<K, V, I> itemMapper) {
+    checkDeclared(viewName, descriptor);
+    return withView(viewName, itemCodec, new SortedPages<>(descriptor, pageSize, itemMapper));
   }
 
   /**

@@ -1,6 +1,5 @@
 package io.keyflow.operators;
 
-import io.keyflow.api.evolution.MapKeyConverter;
 import io.keyflow.api.evolution.StageSchema;
 import io.keyflow.api.evolution.StateSchema;
 import io.keyflow.api.graph.IndexNode;
@@ -28,11 +27,11 @@ final class StateLayouts {
         switch (state.kind()) {
           case VALUE -> StateLayout.SlotKind.VALUE;
           case LIST -> StateLayout.SlotKind.LIST;
-          case MAP -> StateLayout.SlotKind.MAP;
+          case MAP, SORTED_MAP -> StateLayout.SlotKind.MAP;
         },
         Math.max(1, state.maxLength()),
         state.createValueConverters(),
-        state.keyConversions().isEmpty() ? null : new MapKeyConverter(state.keyConversions()),
+        state.createKeyFormat(),
         state.isDropped());
   }
 }

@@ -279,6 +279,7 @@ final class DeploymentHistory implements AutoCloseable {
             switch (state.kind()) {
               case LIST -> declared.withPagedView(state.name(), state.asList(), 100);
               case MAP -> declared.withPagedView(state.name(), state.asMap(), 100);
+              case SORTED_MAP -> declared.withPagedView(state.name(), state.asSortedMap(), 100);
               case VALUE -> {}
             }
           }

@@ -3,11 +3,13 @@ package io.keyflow.operators;
 import io.keyflow.api.codec.ByteReader;
 import io.keyflow.api.codec.ByteWriter;
 import io.keyflow.api.codec.Codec;
+import io.keyflow.api.codec.Codecs;
 import io.keyflow.api.codec.JsonWriter;
 import io.keyflow.api.codec.Schema;
 import io.keyflow.api.evolution.StateSchema.Kind;
 import io.keyflow.api.state.ListStateDescriptor;
 import io.keyflow.api.state.MapStateDescriptor;
+import io.keyflow.api.state.SortedMapStateDescriptor;
 import io.keyflow.api.state.StateDescriptor;
 import io.keyflow.api.state.ValueStateDescriptor;
 import java.util.ArrayList;
@@ -42,11 +44,17 @@ record RandomJob(List<State> states, int nextId) {
       return new MapStateDescriptor<>(name, new EnumCodec(constants), new RecordCodec(fields));
     }
 
+    /** Its key type is the same in all jobs. */
+    SortedMapStateDescriptor<String, Map<Integer, String>> asSortedMap() {
+      return new SortedMapStateDescriptor<>(name, Codecs.STRING, new RecordCodec(fields));
+    }
+
     StateDescriptor getDescriptor() {
       return switch (kind) {
         case VALUE -> asValue();
         case LIST -> asList();
         case MAP -> asMap();
+        case SORTED_MAP -> asSortedMap();
       };
     }
 
@@ -68,7 +76,8 @@ record RandomJob(List<State> states, int nextId) {
     }
     for (String name : List.of("a", "b", "c", "d", "e")) {
       if (random.nextInt(3) == 0 && states.stream().noneMatch(state -> state.name().equals(name))) {
-        Kind kind = List.of(Kind.VALUE, Kind.LIST, Kind.MAP).get(random.nextInt(3));
+        Kind kind =
+            List.of(Kind.VALUE, Kind.LIST, Kind.MAP, Kind.SORTED_MAP).get(random.nextInt(4));
         List<Field> fields = List.of(new Field(id++, "x", List.of()));
         next.add(new State(id++, name, kind, kind == Kind.LIST ? 3 : 1, fields, List.of("K", "L")));
       }

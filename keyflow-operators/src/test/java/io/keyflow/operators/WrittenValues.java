@@ -2,7 +2,9 @@ package io.keyflow.operators;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.keyflow.api.evolution.StateSchema.Kind;
 import io.keyflow.api.function.KeyedContext;
+import io.keyflow.api.state.MapState;
 import io.keyflow.api.state.ReadableMap;
 import io.keyflow.api.state.StateReader;
 import io.keyflow.operators.RandomJob.State;
@@ -54,8 +56,11 @@ record WrittenValues(Map<Integer, List<Element>> elementsByState) {
               .forEach(value -> elements.add(new Element("", value)));
           assertThat(reader.get(state.asList()).size()).isEqualTo(elements.size());
         }
-        case MAP -> {
-          ReadableMap<String, Map<Integer, String>> map = reader.get(state.asMap());
+        case MAP, SORTED_MAP -> {
+          ReadableMap<String, Map<Integer, String>> map =
+              state.kind() == Kind.MAP
+                  ? reader.get(state.asMap())
+                  : reader.get(state.asSortedMap());
           map.forEach(
               (mapKey, value) -> {
                 elements.add(new Element(mapKey, value));
@@ -99,14 +104,16 @@ record WrittenValues(Map<Integer, List<Element>> elementsByState) {
           key.get(state.asList()).add(value);
         }
       }
-      case MAP -> {
+      case MAP, SORTED_MAP -> {
+        MapState<String, Map<Integer, String>> map =
+            state.kind() == Kind.MAP ? key.get(state.asMap()) : key.get(state.asSortedMap());
         String constant = state.constants().get(random.nextInt(state.constants().size()));
         mapKey = constant;
         elements.removeIf(element -> Objects.equals(element.mapKey(), constant));
         if (isRemoval) {
-          key.get(state.asMap()).remove(constant);
+          map.remove(constant);
         } else {
-          key.get(state.asMap()).put(constant, value);
+          map.put(constant, value);
         }
       }
     }

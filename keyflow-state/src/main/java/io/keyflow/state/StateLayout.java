@@ -1,7 +1,8 @@
 package io.keyflow.state;
 
-import io.keyflow.api.evolution.MapKeyConverter;
+import io.keyflow.api.evolution.SortKeyFormat;
 import io.keyflow.api.evolution.StageSchema;
+import io.keyflow.api.evolution.StoredKeyFormat;
 import io.keyflow.api.evolution.ValueConverter;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -51,6 +52,7 @@ public record StateLayout(List<Slot> slots, long ttlMillis, boolean isExpiryLogg
             .allMatch(
                 slot ->
                     slots.get(slot).kind() == earlier.slots.get(slot).kind()
+                        && slots.get(slot).isSorted() == earlier.slots.get(slot).isSorted()
                         && slots.get(slot).maxLength() >= earlier.slots.get(slot).maxLength());
   }
 
@@ -67,14 +69,15 @@ public record StateLayout(List<Slot> slots, long ttlMillis, boolean isExpiryLogg
    * @param maxLength the element count beyond which an append drops the oldest element
    * @param valueConverters element {@code n} converts a value of version {@code n} to the present
    *     one. Their count is the version that writes store
-   * @param keyConverter null unless the state is a map whose keys have changed their binary form
+   * @param keyConverter null unless the state is a sorted map, or a map whose keys have changed
+   *     their binary form
    * @param isDropped whether the state's contents are ignored, and removed in the background
    */
   public record Slot(
       SlotKind kind,
       int maxLength,
       List<ValueConverter> valueConverters,
-      @Nullable MapKeyConverter keyConverter,
+      @Nullable StoredKeyFormat keyConverter,
       boolean isDropped) {
     public Slot {
       if (maxLength < 1 || (kind != SlotKind.LIST && maxLength != 1)) {
@@ -91,6 +94,11 @@ public record StateLayout(List<Slot> slots, long ttlMillis, boolean isExpiryLogg
 
     public int getVersion() {
       return valueConverters.size();
+    }
+
+    /** Returns whether the state is a map that is ordered by the bytes of its stored keys. */
+    public boolean isSorted() {
+      return keyConverter instanceof SortKeyFormat;
     }
 
     /** Returns whether stored bytes can differ from those of the present codecs. */

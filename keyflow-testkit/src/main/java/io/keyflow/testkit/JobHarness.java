@@ -34,7 +34,6 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
-import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -213,15 +212,24 @@ public final class JobHarness implements AutoCloseable {
 
   /** Returns the {@code value} that a query would receive, or empty if the key is absent. */
   public Optional<String> queryJson(String viewName, String key) {
-    return queryJson(viewName, key, "0");
+    return queryJson(viewName, key, Map.of());
   }
 
   /** Returns the page of a paged view that follows the one with the {@code next_cursor}. */
   public Optional<String> queryJson(String viewName, String key, String cursor) {
+    return queryJson(viewName, key, Map.of("cursor", cursor));
+  }
+
+  /**
+   * Queries a view with {@code parameters}, which may include a paged view's {@code cursor}.
+   *
+   * @throws IllegalArgumentException with the message that a client gets, if one is invalid
+   */
+  public Optional<String> queryJson(String viewName, String key, Map<String, String> parameters) {
     for (StageRunner<?> stage : stages) {
       int viewIndex = stage.findViewIndex(viewName);
       if (viewIndex >= 0) {
-        return stage.readView(viewIndex, encodeUtf8(key), HexFormat.fromHexDigitsToLong(cursor));
+        return stage.readView(viewIndex, encodeUtf8(key), parameters);
       }
     }
     throw createUnknownNameError("view", viewName, graph.getViewNames());

@@ -22,6 +22,7 @@ import io.keyflow.state.StateSnapshot;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
@@ -118,9 +119,9 @@ final class StageRunner<O> implements AutoCloseable {
     return stage.views().stream().map(View::name).toList().indexOf(viewName);
   }
 
-  Optional<String> readView(int viewIndex, byte[] keyBytes, long cursor) {
+  Optional<String> readView(int viewIndex, byte[] keyBytes, Map<String, String> parameters) {
     return switch (viewReader.readPage(
-        viewIndex, RecordRouter.KEY_GROUP, keyBytes, keyBytes.length, cursor)) {
+        viewIndex, RecordRouter.KEY_GROUP, keyBytes, keyBytes.length, parameters)) {
       case FOUND ->
           Optional.of(new String(viewReader.getJsonArray(), 0, viewReader.getJsonLength(), UTF_8));
       case ABSENT -> Optional.empty();

@@ -17,7 +17,7 @@ import java.util.List;
  * <p>A key of version 0 is stored as it is. Any other follows the zero value of version 0 and its
  * version number. No key of version 0 starts so, because encodings are self-delimiting. Immutable.
  */
-public final class MapKeyConverter {
+public final class MapKeyConverter implements StoredKeyFormat {
   /** {@code from} has the field names of {@code to}. */
   private record Step(Schema from, Schema to, ValueConverter converter) {}
 
@@ -40,7 +40,7 @@ public final class MapKeyConverter {
     prefix = zeroValue.toByteArray();
   }
 
-  /** Returns the stored form of a key that the present codec has encoded. */
+  @Override
   public byte[] toStoredKey(byte[] currentKey) {
     byte[] key = currentKey;
     for (int version = steps.size(); version > 0; version--) {
@@ -59,7 +59,7 @@ public final class MapKeyConverter {
     return key;
   }
 
-  /** The inverse of {@link #toStoredKey}. */
+  @Override
   public byte[] toCurrentKey(byte[] storedKey) {
     byte[] key = storedKey;
     int version = 0;

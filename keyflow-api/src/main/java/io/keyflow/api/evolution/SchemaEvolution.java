@@ -168,6 +168,9 @@ final class SchemaEvolution {
       checkStructure(path, stored, declared);
       List<Conversion> keyConversions = List.of();
       if (stored.keySchema() != null && declared.keySchema() != null) {
+        if (stored.kind() == StateSchema.Kind.SORTED_MAP) {
+          checkSortedKeys(path, stored.keySchema(), declared.keySchema());
+        }
         checkMapKeys(path, stored.keySchema(), declared.keySchema());
         keyConversions =
             appendConversion(
@@ -242,6 +245,15 @@ final class SchemaEvolution {
               Kind.CONVERTED,
               path,
               "maxLength %d becomes %d.".formatted(stored.maxLength(), declared.maxLength())));
+    }
+  }
+
+  private static void checkSortedKeys(String path, Schema stored, Schema declared) {
+    if (!SortKeyFormat.keepsStoredKeys(stored, declared)) {
+      throw new IncompatibleSchemaException(
+          path,
+          "the key type %s of the sorted map became %s, which can change the order. Keep the key type, or declare a new state."
+              .formatted(stored, declared));
     }
   }
 

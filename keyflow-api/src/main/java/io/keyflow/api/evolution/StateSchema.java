@@ -3,6 +3,7 @@ package io.keyflow.api.evolution;
 import io.keyflow.api.codec.Schema;
 import io.keyflow.api.state.ListStateDescriptor;
 import io.keyflow.api.state.MapStateDescriptor;
+import io.keyflow.api.state.SortedMapStateDescriptor;
 import io.keyflow.api.state.StateDescriptor;
 import io.keyflow.api.state.ValueStateDescriptor;
 import java.util.ArrayList;
@@ -33,7 +34,8 @@ public record StateSchema(
   public enum Kind {
     VALUE,
     LIST,
-    MAP
+    MAP,
+    SORTED_MAP
   }
 
   /**
@@ -68,7 +70,22 @@ public record StateSchema(
       case MapStateDescriptor<?, ?> map ->
           new StateSchema(
               map.name(), Kind.MAP, map.keyCodec().getSchema(), map.valueCodec().getSchema(), 0);
+      case SortedMapStateDescriptor<?, ?> map ->
+          new StateSchema(
+              map.name(),
+              Kind.SORTED_MAP,
+              map.keyCodec().getSchema(),
+              map.valueCodec().getSchema(),
+              0);
     };
+  }
+
+  /** Returns null unless the state is a map that stores its keys in a form of their own. */
+  public @Nullable StoredKeyFormat createKeyFormat() {
+    if (kind == Kind.SORTED_MAP) {
+      return new SortKeyFormat(name, Objects.requireNonNull(keySchema));
+    }
+    return keyConversions.isEmpty() ? null : new MapKeyConverter(keyConversions);
   }
 
   /** Returns whether {@code other} has the same kind, types and length, whatever its history. */

@@ -4,6 +4,8 @@ import io.keyflow.api.state.ListState;
 import io.keyflow.api.state.ListStateDescriptor;
 import io.keyflow.api.state.MapState;
 import io.keyflow.api.state.MapStateDescriptor;
+import io.keyflow.api.state.SortedMapState;
+import io.keyflow.api.state.SortedMapStateDescriptor;
 import io.keyflow.api.state.StateReader;
 import io.keyflow.api.state.ValueState;
 import io.keyflow.api.state.ValueStateDescriptor;
@@ -22,6 +24,9 @@ public interface KeyedContext<O> extends StateReader {
 
   @Override
   <K, V> MapState<K, V> get(MapStateDescriptor<K, V> descriptor);
+
+  @Override
+  <K, V> SortedMapState<K, V> get(SortedMapStateDescriptor<K, V> descriptor);
 
   /** Sends {@code output} downstream with the timestamp {@link #getTimestamp}. */
   void emit(O output);

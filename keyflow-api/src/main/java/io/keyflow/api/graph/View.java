@@ -1,10 +1,10 @@
 package io.keyflow.api.graph;
 
 import io.keyflow.api.codec.Codec;
-import io.keyflow.api.codec.JsonWriter;
 import io.keyflow.api.codec.NestedOptionals;
 import io.keyflow.api.function.ViewFunction;
-import io.keyflow.api.state.StateReader;
+import java.util.List;
+import java.util.Map;
 
 /** A named, queryable projection of a stage's state. */
 public record View<V>(String name, Codec<V> codec, ViewFunction<V> function) {
@@ -13,15 +13,17 @@ public record View<V>(String name, Codec<V> codec, ViewFunction<V> function) {
   }
 
   /**
-   * Writes the key's value as JSON and returns true, or writes nothing and returns false if it is
-   * absent.
+   * Returns the function for one query's parameters. The view must have no pages.
+   *
+   * @throws InvalidParameterException if a parameter is unknown, missing or invalid
    */
-  public boolean renderJson(StateReader state, JsonWriter output) {
-    V value = function.computeValue(state);
-    if (value == null) {
-      return false;
+  public ViewFunction<V> bindParameters(Map<String, String> parameters) {
+    if (function instanceof ParameterizedView<?, V> parameterized) {
+      return parameterized.bindParameters(parameters);
     }
-    codec.writeJson(value, output);
-    return true;
+    if (!parameters.isEmpty()) {
+      InvalidParameterException.checkNames(parameters.keySet(), List.of());
+    }
+    return function;
   }
 }

@@ -5,6 +5,9 @@ package io.keyflow.api.state;
  * pass the instance that the stage declared. The name identifies the state across job upgrades.
  */
 public sealed interface StateDescriptor
-    permits ValueStateDescriptor, ListStateDescriptor, MapStateDescriptor {
+    permits ValueStateDescriptor,
+        ListStateDescriptor,
+        MapStateDescriptor,
+        SortedMapStateDescriptor {
   String name();
 }

@@ -12,4 +12,6 @@ public interface StateReader {
   <T> ReadableList<T> get(ListStateDescriptor<T> descriptor);
 
   <K, V> ReadableMap<K, V> get(MapStateDescriptor<K, V> descriptor);
+
+  <K, V> ReadableSortedMap<K, V> get(SortedMapStateDescriptor<K, V> descriptor);
 }

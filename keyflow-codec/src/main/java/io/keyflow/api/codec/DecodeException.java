@@ -24,7 +24,7 @@ public final class DecodeException extends RuntimeException {
   }
 
   /** Returns a prefix of input text as a JSON string, so that a message stays on one line. */
-  static String quoteText(String text) {
+  public static String quoteText(String text) {
     return JsonWriter.quoteString(
         text.length() > MAX_QUOTED_LENGTH ? text.substring(0, MAX_QUOTED_LENGTH) + "..." : text);
   }

@@ -10,6 +10,8 @@ import io.keyflow.api.state.ListState;
 import io.keyflow.api.state.ListStateDescriptor;
 import io.keyflow.api.state.MapState;
 import io.keyflow.api.state.MapStateDescriptor;
+import io.keyflow.api.state.SortedMapState;
+import io.keyflow.api.state.SortedMapStateDescriptor;
 import io.keyflow.api.state.ValueState;
 import io.keyflow.api.state.ValueStateDescriptor;
 import io.keyflow.api.time.TimeDomain;
@@ -91,6 +93,12 @@ public final class FunctionContext<O> implements StageContext<O> {
   @Override
   public <K, V> MapState<K, V> get(MapStateDescriptor<K, V> descriptor) {
     return new WritableStates.MapWriter<>(
+        transaction, slots.getSlot(descriptor), descriptor, keyScratch);
+  }
+
+  @Override
+  public <K, V> SortedMapState<K, V> get(SortedMapStateDescriptor<K, V> descriptor) {
+    return new WritableStates.SortedMapWriter<>(
         transaction, slots.getSlot(descriptor), descriptor, keyScratch);
   }
 

@@ -8,6 +8,8 @@ import io.keyflow.api.state.ListState;
 import io.keyflow.api.state.ListStateDescriptor;
 import io.keyflow.api.state.MapState;
 import io.keyflow.api.state.MapStateDescriptor;
+import io.keyflow.api.state.SortedMapState;
+import io.keyflow.api.state.SortedMapStateDescriptor;
 import io.keyflow.api.state.ValueState;
 import io.keyflow.api.state.ValueStateDescriptor;
 import io.keyflow.state.store.KeyTransaction;
@@ -97,7 +99,37 @@ final class WritableStates {
     @Override
     public void put(K mapKey, V value) {
       requireNonNull(value, "value must not be null; call remove(mapKey) instead");
-      transaction.putMapEntry(slot, encodeKey(mapKey), descriptor.valueCodec(), value);
+      transaction.putMapEntry(slot, encodeKey(mapKey), valueCodec, value);
+    }
+
+    @Override
+    public void remove(K mapKey) {
+      transaction.removeMapEntry(slot, encodeKey(mapKey));
+    }
+
+    @Override
+    public void clear() {
+      transaction.clearMap(slot);
+    }
+  }
+
+  static final class SortedMapWriter<K, V> extends ReadableStates.SortedMapReader<K, V>
+      implements SortedMapState<K, V> {
+    private final KeyTransaction transaction;
+
+    SortedMapWriter(
+        KeyTransaction transaction,
+        int slot,
+        SortedMapStateDescriptor<K, V> descriptor,
+        ByteWriter keyScratch) {
+      super(transaction, slot, descriptor, keyScratch);
+      this.transaction = transaction;
+    }
+
+    @Override
+    public void put(K mapKey, V value) {
+      requireNonNull(value, "value must not be null; call remove(mapKey) instead");
+      transaction.putMapEntry(slot, encodeKey(mapKey), valueCodec, value);
     }
 
     @Override

@@ -3,6 +3,7 @@ package io.keyflow.operators.table;
 import io.keyflow.api.ReferenceTable;
 import io.keyflow.operators.view.ViewReader;
 import io.keyflow.state.table.ReadPrefetcher;
+import java.util.Map;
 import java.util.function.BooleanSupplier;
 import java.util.function.IntPredicate;
 import java.util.function.Supplier;
@@ -40,9 +41,10 @@ public record TableViewReader(
   }
 
   @Override
-  public Result readPage(int viewIndex, int keyGroup, byte[] key, int keyLength, long cursor) {
+  public Result readPage(
+      int viewIndex, int keyGroup, byte[] key, int keyLength, Map<String, String> parameters) {
     return checkLookups(
-        keyGroup, () -> delegate.readPage(viewIndex, keyGroup, key, keyLength, cursor));
+        keyGroup, () -> delegate.readPage(viewIndex, keyGroup, key, keyLength, parameters));
   }
 
   private Result checkLookups(int keyGroup, Supplier<Result> read) {

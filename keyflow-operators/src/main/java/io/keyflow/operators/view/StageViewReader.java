@@ -1,16 +1,23 @@
 package io.keyflow.operators.view;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import io.keyflow.api.codec.ByteWriter;
 import io.keyflow.api.codec.CapacityExceededException;
 import io.keyflow.api.codec.JsonWriter;
+import io.keyflow.api.function.ViewFunction;
+import io.keyflow.api.graph.InvalidParameterException;
 import io.keyflow.api.graph.PagedState;
+import io.keyflow.api.graph.SortedPages;
 import io.keyflow.api.graph.StageNode;
 import io.keyflow.api.graph.View;
 import io.keyflow.api.state.ListStateDescriptor;
 import io.keyflow.api.state.MapStateDescriptor;
 import io.keyflow.api.state.ReadableList;
 import io.keyflow.api.state.ReadableMap;
+import io.keyflow.api.state.ReadableSortedMap;
 import io.keyflow.api.state.ReadableValue;
+import io.keyflow.api.state.SortedMapStateDescriptor;
 import io.keyflow.api.state.StateReader;
 import io.keyflow.api.state.ValueStateDescriptor;
 import io.keyflow.operators.call.ReadableStates;
@@ -19,7 +26,9 @@ import io.keyflow.operators.held.HeldKey;
 import io.keyflow.operators.index.StageIndexes;
 import io.keyflow.state.store.KeyReader;
 import io.keyflow.state.table.ReadPrefetcher;
+import io.keyflow.state.table.StoredRange;
 import java.util.List;
+import java.util.Map;
 
 /**
  * Runs a stage's view functions on validated copies of a key's state.
@@ -33,6 +42,7 @@ public final class StageViewReader implements ViewReader, StateReader {
   private static final int WRITE_SLACK_BYTES = 32;
 
   private final List<View<?>> views;
+  private final SortedPageView<?, ?, ?>[] sortedPageViews;
   private final StateSlots slots;
   private final StageIndexes indexes;
   private final KeyReader reader;
@@ -44,18 +54,20 @@ public final class StageViewReader implements ViewReader, StateReader {
     this.indexes = indexes;
     this.stageName = stage.name();
     this.views = stage.views();
+    sortedPageViews = new SortedPageView<?, ?, ?>[views.size()];
     this.slots = slots;
     this.reader = reader;
   }
 
   @Override
   public Result readView(int viewIndex, int keyGroup, byte[] key, int keyOffset, int keyLength) {
-    return readValue(views.get(viewIndex), keyGroup, key, keyOffset, keyLength, 0);
+    return readValue(viewIndex, keyGroup, key, keyOffset, keyLength, Map.of());
   }
 
   @Override
-  public Result readPage(int viewIndex, int keyGroup, byte[] key, int keyLength, long cursor) {
-    return readValue(views.get(viewIndex), keyGroup, key, 0, keyLength, cursor);
+  public Result readPage(
+      int viewIndex, int keyGroup, byte[] key, int keyLength, Map<String, String> parameters) {
+    return readValue(viewIndex, keyGroup, key, 0, keyLength, parameters);
   }
 
   @Override
@@ -64,7 +76,13 @@ public final class StageViewReader implements ViewReader, StateReader {
   }
 
   private Result readValue(
-      View<?> view, int keyGroup, byte[] key, int keyOffset, int keyLength, long cursor) {
+      int viewIndex,
+      int keyGroup,
+      byte[] key,
+      int keyOffset,
+      int keyLength,
+      Map<String, String> parameters) {
+    View<?> view = views.get(viewIndex);
     if (!indexes.isReadable()) {
       return Result.BUSY;
     }
@@ -72,15 +90,23 @@ public final class StageViewReader implements ViewReader, StateReader {
     try {
       if (view.function() instanceof PagedState<?> paged) {
         int slot = slots.getSlot(paged.state());
-        result =
-            reader.readPage(keyGroup, key, keyOffset, keyLength, slot, cursor, paged.pageSize());
+        InvalidParameterException.checkNames(parameters.keySet(), List.of("cursor", "limit"));
+        int limit = PageRenderer.parseLimit(parameters, paged.pageSize());
+        long position = PageCursors.parsePosition(PageCursors.getCursor(parameters));
+        result = reader.readPage(keyGroup, key, keyOffset, keyLength, slot, position, limit);
         if (result == KeyReader.Result.FOUND) {
-          json.reset();
-          PageRenderer.renderPage(
-              reader.getPage(), paged.state(), view.codec(), JsonWriter.createForView(json));
+          PageRenderer.renderPage(reader.getPage(), paged.state(), view.codec(), beginJson());
         }
+      } else if (view.function() instanceof SortedPages) {
+        SortedPageView<?, ?, ?> pages = getSortedPageView(viewIndex);
+        StoredRange range =
+            pages.parseQuery(new String(key, keyOffset, keyLength, UTF_8), parameters);
+        boolean isFirst = PageCursors.getCursor(parameters).isEmpty();
+        Runnable renderer = () -> pages.renderPage(reader, range, isFirst, beginJson());
+        result = reader.readKey(keyGroup, key, keyOffset, keyLength, renderer);
       } else {
-        result = reader.readKey(keyGroup, key, keyOffset, keyLength, () -> renderView(view));
+        result =
+            reader.readKey(keyGroup, key, keyOffset, keyLength, createRenderer(view, parameters));
       }
     } catch (CapacityExceededException _) {
       return Result.TOO_LARGE;
@@ -163,8 +189,38 @@ public final class StageViewReader implements ViewReader, StateReader {
         reader, slots.getSlot(descriptor), descriptor, keyScratch);
   }
 
-  private void renderView(View<?> view) {
+  @Override
+  public <K, V> ReadableSortedMap<K, V> get(SortedMapStateDescriptor<K, V> descriptor) {
+    return new ReadableStates.SortedMapReader<>(
+        reader, slots.getSlot(descriptor), descriptor, keyScratch);
+  }
+
+  /** The renderer writes nothing if the view reports the key as absent. */
+  private <V> Runnable createRenderer(View<V> view, Map<String, String> parameters) {
+    ViewFunction<V> function = view.bindParameters(parameters);
+    return () -> {
+      JsonWriter output = beginJson();
+      V value = function.computeValue(this);
+      if (value != null) {
+        view.codec().writeJson(value, output);
+      }
+    };
+  }
+
+  private JsonWriter beginJson() {
     json.reset();
-    view.renderJson(this, JsonWriter.createForView(json));
+    return JsonWriter.createForView(json);
+  }
+
+  private SortedPageView<?, ?, ?> getSortedPageView(int viewIndex) {
+    if (sortedPageViews[viewIndex] == null) {
+      sortedPageViews[viewIndex] = createSortedPageView(views.get(viewIndex));
+    }
+    return sortedPageViews[viewIndex];
+  }
+
+  private <I> SortedPageView<?, ?, I> createSortedPageView(View<I> view) {
+    var pages = (SortedPages<?, ?, I>) view.function();
+    return new SortedPageView<>(pages, view.codec(), slots.getSlot(pages.state()));
   }
 }

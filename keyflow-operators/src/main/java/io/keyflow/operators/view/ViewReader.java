@@ -1,6 +1,9 @@
 package io.keyflow.operators.view;
 
+import io.keyflow.api.graph.InvalidParameterException;
 import io.keyflow.state.table.ReadPrefetcher;
+import java.util.List;
+import java.util.Map;
 
 /**
  * Evaluates the views of one {@link KeyedOperator} without locks while its task runs. A read sees
@@ -33,8 +36,14 @@ public interface ViewReader {
    */
   Result readView(int viewIndex, int keyGroup, byte[] key, int keyOffset, int keyLength);
 
-  /** Like {@link #readView}, from {@code cursor} if the view is paged. 0 selects the first page. */
-  default Result readPage(int viewIndex, int keyGroup, byte[] key, int keyLength, long cursor) {
+  /**
+   * Like {@link #readView}, with the query's parameters, which include a page's cursor.
+   *
+   * @throws InvalidParameterException if the view does not accept a parameter
+   */
+  default Result readPage(
+      int viewIndex, int keyGroup, byte[] key, int keyLength, Map<String, String> parameters) {
+    InvalidParameterException.checkNames(parameters.keySet(), List.of());
     return readView(viewIndex, keyGroup, key, 0, keyLength);
   }
 

@@ -3,7 +3,7 @@ package io.keyflow.state.store;
 import io.keyflow.api.codec.ByteReader;
 import io.keyflow.api.codec.ByteWriter;
 import io.keyflow.api.codec.DecodeException;
-import io.keyflow.api.evolution.MapKeyConverter;
+import io.keyflow.api.evolution.StoredKeyFormat;
 import io.keyflow.api.evolution.ValueConverter;
 import io.keyflow.state.StateLayout;
 import java.util.List;
@@ -48,13 +48,13 @@ final class ElementConverter {
   }
 
   byte[] toStoredKey(int slot, byte[] mapKey) {
-    MapKeyConverter converter = hasConversionsBySlot[slot] ? slots[slot].keyConverter() : null;
+    StoredKeyFormat converter = hasConversionsBySlot[slot] ? slots[slot].keyConverter() : null;
     return converter == null ? mapKey : converter.toStoredKey(mapKey);
   }
 
   private ByteReader convertElements(int slot, ByteReader elements, boolean hasKeys) {
     output.reset();
-    MapKeyConverter keyConverter = slots[slot].keyConverter();
+    StoredKeyFormat keyConverter = slots[slot].keyConverter();
     while (elements.hasRemaining()) {
       if (hasKeys) {
         byte[] storedKey = Elements.readElement(elements);

@@ -58,6 +58,13 @@ final class EntryCopier {
     return mapKey;
   }
 
+  /** Appends the key and the value of one map entry. */
+  void copyMapEntry(long mapEntry, EntryKey rootKey, ByteWriter output) {
+    byte[] mapKey = copyMapKey(mapEntry, rootKey);
+    Elements.writeElement(output, mapKey, 0, mapKey.length);
+    copyCell(schema.getMapValueCell(), mapEntry, output);
+  }
+
   /** Appends the key and the value of each entry of a map, except for {@code excludedKeys}. */
   void copyMap(
       int slot, long rootEntry, EntryKey rootKey, Set<ByteBuffer> excludedKeys, ByteWriter output) {

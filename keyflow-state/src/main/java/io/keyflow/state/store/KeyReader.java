@@ -8,10 +8,13 @@ import io.keyflow.state.table.EntryKey;
 import io.keyflow.state.table.KeyGroup;
 import io.keyflow.state.table.KeyGroupLookup;
 import io.keyflow.state.table.ReadPrefetcher;
+import io.keyflow.state.table.StoredRange;
 import io.keyflow.state.table.TableSchema;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -23,7 +26,7 @@ import org.jspecify.annotations.Nullable;
  * changes. Later runs copy in advance what earlier runs asked for, and ask the writer to pause for
  * further map lookups. From the last run on, a map with lookups is copied whole, so that the read
  * ends however slow the function and however hot the key. A state that the function never asks for
- * is never copied.
+ * is never copied. The ranges of sorted maps are copied by {@link RangeCopier}, and never whole.
  *
  * <p>Thread ownership: one reader thread.
  */
@@ -44,6 +47,10 @@ public final class KeyReader implements KeyState {
   private record MapLookup(int slot, ByteBuffer mapKey) {}
 
   private static final int LAST_RUN = 16;
+
+  /** A function that reads ranges first pauses the writer in this run. */
+  private static final int FIRST_PAUSING_RANGE_RUN = 3;
+
   private static final byte[] NOT_COPIED = {};
 
   private final TableSchema schema;
@@ -54,6 +61,7 @@ public final class KeyReader implements KeyState {
   private final EntryCopier copier;
   private final ElementConverter converter;
   private final PageCopier pageCopier;
+  private final RangeCopier rangeCopier;
   private final EntryKey mapEntryKey;
   private final SlotCopy[] copies;
   private final ByteWriter mapValueCopy = new ByteWriter();
@@ -67,6 +75,10 @@ public final class KeyReader implements KeyState {
   /** The lookups of this read since its second run. A copied value is empty or one element. */
   private final Map<MapLookup, byte[]> valueByLookup = new HashMap<>();
 
+  /** The ranges that the latest run of this read has asked for. */
+  private final List<RangeCopier.Request> requestedRanges = new ArrayList<>();
+
+  private boolean hasRanges;
   private long readId;
   private int runIndex;
   private int pageSlot;
@@ -87,6 +99,7 @@ public final class KeyReader implements KeyState {
     copier = new EntryCopier(schema, length -> reserveBytes(length, 0));
     converter = new ElementConverter(schema.getLayout());
     pageCopier = new PageCopier(schema, section, copier);
+    rangeCopier = new RangeCopier(schema, section, budget, copier);
     mapEntryKey = new EntryKey(schema);
     copies = new SlotCopy[schema.getLayout().slots().size()];
     Arrays.setAll(copies, _ -> new SlotCopy());
@@ -113,6 +126,9 @@ public final class KeyReader implements KeyState {
         if (tryRun(function)) {
           return budget.isExceeded() ? Result.TOO_LARGE : Result.FOUND;
         }
+        if (hasRanges && runIndex == 2 * LAST_RUN) {
+          return Result.BUSY; // Each version makes the function ask for another range.
+        }
       }
     } catch (ReadLimitException _) {
       return Result.TOO_LARGE;
@@ -120,6 +136,11 @@ public final class KeyReader implements KeyState {
       section.resumeWriter();
       if (runIndex > 0) {
         valueByLookup.clear();
+      }
+      if (hasRanges) {
+        hasRanges = false;
+        requestedRanges.clear();
+        rangeCopier.reset();
       }
     }
   }
@@ -289,9 +310,33 @@ public final class KeyReader implements KeyState {
     return converter.copyState(slot, readStoredElements(slot));
   }
 
+  @Override
+  public ByteReader readSortedEntries(int slot, StoredRange range) {
+    var request = new RangeCopier.Request(slot, range);
+    hasRanges = true;
+    requestedRanges.add(request);
+    return converter.copyState(
+        slot,
+        rangeCopier.readRange(
+            request,
+            () -> checkSameVersion(rangeCopier.copyRanges(List.of(request), budget::beginCopy))));
+  }
+
+  @Override
+  public byte[] toStoredKey(int slot, byte[] mapKey) {
+    return converter.toStoredKey(slot, mapKey);
+  }
+
   private Result startRun(Runnable copy) {
     budget.beginRun();
-    ReadSection.Outcome outcome = section.runCopy(copy);
+    ReadSection.Outcome outcome;
+    if (hasRanges) {
+      rangeCopier.discardRanges();
+      outcome = rangeCopier.copyRanges(List.copyOf(requestedRanges), copy);
+      requestedRanges.clear();
+    } else {
+      outcome = section.runCopy(copy);
+    }
     if (outcome != ReadSection.Outcome.VALID) {
       return outcome == ReadSection.Outcome.BUSY ? Result.BUSY : Result.NOT_OWNED;
     }
@@ -304,7 +349,7 @@ public final class KeyReader implements KeyState {
 
   private boolean tryRun(Runnable function) {
     boolean hasMaps = schema.getShape(Entry.ROOT).getMapFields().length > 0;
-    if (hasMaps && runIndex > 0 && runIndex < LAST_RUN) {
+    if (hasMaps && runIndex >= (hasRanges ? FIRST_PAUSING_RANGE_RUN : 1) && runIndex < LAST_RUN) {
       section.pauseWriter();
     } else {
       section.resumeWriter();
@@ -357,10 +402,17 @@ public final class KeyReader implements KeyState {
   }
 
   private void copySameVersion(Runnable copy) {
-    if (section.runCopy(copy) != ReadSection.Outcome.VALID
+    checkSameVersion(section.runCopy(copy));
+  }
+
+  private void checkSameVersion(ReadSection.Outcome outcome) {
+    if (outcome != ReadSection.Outcome.VALID
         || section.getVersion() != version
         || section.getEntry() == Memory.NULL) {
       hasConflict = true;
+      if (hasRanges) {
+        rangeCopier.discardRanges(); // The function may catch the exception and ask again.
+      }
       throw new ReadConflictException();
     }
   }

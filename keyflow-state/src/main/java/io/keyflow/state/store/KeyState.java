@@ -1,6 +1,7 @@
 package io.keyflow.state.store;
 
 import io.keyflow.api.codec.ByteReader;
+import io.keyflow.state.table.StoredRange;
 
 /**
  * Read access to the encoded state of one key. Each method that returns a reader returns a copy of
@@ -21,4 +22,10 @@ public interface KeyState {
 
   /** Returns a key element and a value element for each entry. Later calls do not affect it. */
   ByteReader readMapEntries(int slot);
+
+  /** Like {@link #readMapEntries}, for a range of a sorted map, in its order. */
+  ByteReader readSortedEntries(int slot, StoredRange range);
+
+  /** Returns the form that a key of the present codec has in a {@link StoredRange}. */
+  byte[] toStoredKey(int slot, byte[] mapKey);
 }

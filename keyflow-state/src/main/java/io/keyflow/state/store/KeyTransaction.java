@@ -14,6 +14,7 @@ import io.keyflow.state.table.EntryKey;
 import io.keyflow.state.table.EntryShape;
 import io.keyflow.state.table.KeyGroup;
 import io.keyflow.state.table.SequenceLock;
+import io.keyflow.state.table.StoredRange;
 import io.keyflow.state.table.TableSchema;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
@@ -160,6 +161,22 @@ public final class KeyTransaction implements KeyState {
     return schema.getLayout().slots().get(slot).hasConversions()
         ? converter.copyState(slot, entries)
         : entries;
+  }
+
+  @Override
+  public ByteReader readSortedEntries(int slot, StoredRange range) {
+    scratch.reset();
+    try {
+      getMap(slot).copyRange(entry, range, copier, scratch);
+    } catch (CapacityExceededException _) {
+      throw limits.createReadFailure();
+    }
+    return converter.copyState(slot, result.wrap(scratch.getArray(), 0, scratch.getPosition()));
+  }
+
+  @Override
+  public byte[] toStoredKey(int slot, byte[] mapKey) {
+    return converter.toStoredKey(slot, mapKey);
   }
 
   /** Returns the last map key that this transaction looked up in {@code slot}, if any. */

@@ -114,9 +114,7 @@ final class PageCopier {
   }
 
   private void copyMapEntry(long entry) {
-    byte[] mapKey = copier.copyMapKey(entry, section.getKey());
-    Elements.writeElement(elements, mapKey, 0, mapKey.length);
-    copier.copyCell(schema.getMapValueCell(), entry, elements);
+    copier.copyMapEntry(entry, section.getKey(), elements);
   }
 
   private boolean isPageFull() {

@@ -8,6 +8,7 @@ import io.keyflow.state.table.EntryChange;
 import io.keyflow.state.table.EntryKey;
 import io.keyflow.state.table.KeyGroup;
 import io.keyflow.state.table.MapField;
+import io.keyflow.state.table.StoredRange;
 import io.keyflow.state.table.TableSchema;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
@@ -35,6 +36,7 @@ final class PendingMap {
     }
   }
 
+  private final TableSchema schema;
   private final MapField field;
   private final EntryKey rootKey;
   private final EntryChange change;
@@ -43,6 +45,10 @@ final class PendingMap {
   private @Nullable Write firstWrite;
 
   private @Nullable Map<ByteBuffer, Write> laterWrites;
+
+  /** Null until the transaction reads a range. */
+  private @Nullable SortedWrites sortedWrites;
+
   private byte @Nullable [] lastMapKey;
   private long lastEntry;
   private boolean isCleared;
@@ -50,6 +56,7 @@ final class PendingMap {
 
   /** {@code rootKey} must always hold the key of the current transaction. */
   PendingMap(TableSchema schema, MapField field, EntryKey rootKey) {
+    this.schema = schema;
     this.field = field;
     this.rootKey = rootKey;
     change = new EntryChange(schema);
@@ -58,6 +65,7 @@ final class PendingMap {
   void reset() {
     firstWrite = null;
     laterWrites = null;
+    sortedWrites = null;
     lastMapKey = null;
     isCleared = false;
     sizeChange = 0;
@@ -80,6 +88,9 @@ final class PendingMap {
       previous.element = element;
     }
     sizeChange += (element.length > 0 ? 1 : 0) - (keyExists ? 1 : 0);
+    if (sortedWrites != null) {
+      sortedWrites.putWrite(mapKey, element);
+    }
   }
 
   /** Returns the key's element or {@link #REMOVED}, or null if it has not been written. */
@@ -123,6 +134,22 @@ final class PendingMap {
         output.writeBytes(write.element);
       }
     }
+  }
+
+  /** Like {@link #copyResult}, for a range of a sorted map. */
+  void copyRange(long rootEntry, StoredRange range, EntryCopier copier, ByteWriter output) {
+    if (sortedWrites == null) {
+      sortedWrites = new SortedWrites(schema, field, rootKey);
+      if (firstWrite != null) {
+        sortedWrites.putWrite(firstWrite.mapKey, firstWrite.element);
+      }
+      if (laterWrites != null) {
+        for (Write write : laterWrites.values()) {
+          sortedWrites.putWrite(write.mapKey, write.element);
+        }
+      }
+    }
+    sortedWrites.copyRange(isCleared ? Memory.NULL : rootEntry, range, copier, output);
   }
 
   /** Applies the writes, inside a write section. {@link #reset} must precede further lookups. */

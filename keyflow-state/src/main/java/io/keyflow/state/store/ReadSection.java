@@ -138,6 +138,11 @@ final class ReadSection {
     return Outcome.BUSY;
   }
 
+  /** Returns whether no write section has been open since the last copy began. */
+  boolean isUnchanged() {
+    return group.getLock().isReadValid(stamp);
+  }
+
   /** Returns {@code length} if everything read so far is valid, and otherwise ends the attempt. */
   int validateLength(int length) {
     if (!group.getLock().isReadValid(stamp)) {

@@ -30,6 +30,10 @@ public final class KeyGroup {
   private long entryBytes;
 
   private @Nullable HeldIndex heldIndex;
+
+  /** Null until a sorted map has had an entry. */
+  private @Nullable SortedIndex sortedIndex;
+
   private int keyCount;
   private long versionFloor;
   private long oldestTimestamp = Long.MAX_VALUE;
@@ -101,6 +105,8 @@ public final class KeyGroup {
     } else if (!EntryAllocation.fitsInPlace(oldEntry, change)) {
       entry = EntryAllocation.allocateEntry(arena, oldEntry, change);
       replaceEntry(oldEntry, entry);
+    } else if (sortedIndex != null && change.getKey().getKind() == Entry.MAP_ENTRY) {
+      sortedIndex.replaceEntry(entry, entry);
     }
     for (CellChange cell = change.getFirstChangedCell(); cell != null; cell = cell.getNext()) {
       cell.getCell().applyChange(entry, cell);
@@ -121,8 +127,7 @@ public final class KeyGroup {
         }
         keyCount--;
       }
-      case Entry.MAP_ENTRY ->
-          schema.getMapField(key.getNamespace()).unlinkEntry(getRootEntry(key), entry);
+      case Entry.MAP_ENTRY -> unlinkMapEntry(entry, key);
       case Entry.HELD -> removeHeldEntry(entry, key);
       default -> timerHeaps[key.getNamespace()].removeEntry(entry);
     }
@@ -163,6 +168,9 @@ public final class KeyGroup {
     index.relocateTable(relocationLimit);
     for (TimerHeap heap : timerHeaps) {
       heap.relocateNodes(relocationLimit);
+    }
+    if (sortedIndex != null) {
+      sortedIndex.relocateTrees(relocationLimit);
     }
     long copiedBytes = arena.relocateChunks(relocationLimit, this::redirectReferences);
     lock.endWrite();
@@ -335,7 +343,10 @@ public final class KeyGroup {
   }
 
   public long getIndexBytes() {
-    return index.getSizeBytes() + timerHeaps[0].getSizeBytes() + timerHeaps[1].getSizeBytes();
+    return index.getSizeBytes()
+        + timerHeaps[0].getSizeBytes()
+        + timerHeaps[1].getSizeBytes()
+        + (sortedIndex == null ? 0 : sortedIndex.getSizeBytes());
   }
 
   public long getAllocatedBytes() {
@@ -344,6 +355,9 @@ public final class KeyGroup {
 
   /** Removes everything and frees all memory. */
   public void clear() {
+    if (sortedIndex != null) {
+      sortedIndex.clear();
+    }
     index.clear();
     arena.clear();
     for (TimerHeap heap : timerHeaps) {
@@ -376,8 +390,7 @@ public final class KeyGroup {
     long entry = EntryAllocation.allocateEntry(arena, Memory.NULL, change);
     switch (key.getKind()) {
       case Entry.ROOT -> keyCount++;
-      case Entry.MAP_ENTRY ->
-          schema.getMapField(key.getNamespace()).linkEntry(widenEntry(getRootEntry(key)), entry);
+      case Entry.MAP_ENTRY -> linkMapEntry(entry, key);
       case Entry.HELD -> {
         heldIndex = requireNonNullElseGet(heldIndex, HeldIndex::new);
         heldIndex.addEntry(key, Entry.getSize(entry));
@@ -387,6 +400,27 @@ public final class KeyGroup {
     index.insertEntry(key.getHash(), entry);
     entryBytes = arena.getLiveBytes();
     return entry;
+  }
+
+  private void linkMapEntry(long entry, EntryKey key) {
+    MapField map = schema.getMapField(key.getNamespace());
+    long rootEntry = widenEntry(getRootEntry(key));
+    map.linkEntry(rootEntry, entry);
+    if (map.isSorted()) {
+      if (sortedIndex == null) {
+        sortedIndex = new SortedIndex(this);
+      }
+      sortedIndex.addEntry(map, rootEntry, entry);
+    }
+  }
+
+  private void unlinkMapEntry(long entry, EntryKey key) {
+    MapField map = schema.getMapField(key.getNamespace());
+    long rootEntry = getRootEntry(key);
+    map.unlinkEntry(rootEntry, entry);
+    if (map.isSorted()) {
+      requireNonNull(sortedIndex).removeEntry(map, rootEntry, entry);
+    }
   }
 
   private void removeHeldEntry(long entry, EntryKey key) {
@@ -425,7 +459,12 @@ public final class KeyGroup {
           field.relinkMovedRoot(entry);
         }
       }
-      case Entry.MAP_ENTRY -> MapField.relinkMovedEntry(entry);
+      case Entry.MAP_ENTRY -> {
+        MapField.relinkMovedEntry(entry);
+        if (sortedIndex != null) {
+          sortedIndex.replaceEntry(oldEntry, entry);
+        }
+      }
       case Entry.HELD -> {}
       default -> timerHeaps[timerHeaps[0].containsEntry(oldEntry) ? 0 : 1].relinkMovedEntry(entry);
     }

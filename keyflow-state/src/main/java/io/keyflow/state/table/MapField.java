@@ -4,21 +4,23 @@ import io.keyflow.state.memory.Memory;
 
 /**
  * Accesses one map state in any root entry: its size, and the head of a doubly linked list of its
- * entries, which serves iteration only. Both are derived from the entries and never logged.
+ * entries, which serves iteration only. A sorted map also has the root of its {@link SortedIndex}
+ * tree. All are derived from the entries and never logged.
  *
  * <p>Thread ownership: immutable.
  */
 public final class MapField {
-  static final int FIELD_BYTES = 12;
-
   private static final int SIZE = 8;
+  private static final int TREE = 12;
   private static final int NEXT_OFFSET = Entry.FIRST_WORD_OFFSET;
   private static final int BACK_POINTER_OFFSET = Entry.SECOND_WORD_OFFSET;
 
   private final int slot;
   private final int fieldOffset;
+  private final boolean isSorted;
 
-  MapField(int slot, int fieldOffset) {
+  MapField(int slot, int fieldOffset, boolean isSorted) {
+    this.isSorted = isSorted;
     this.slot = slot;
     this.fieldOffset = fieldOffset;
   }
@@ -42,6 +44,25 @@ public final class MapField {
   /** Returns the length of the map key, which follows the root key in the entry's key. */
   public static int getMapKeyLength(long mapEntry, int rootKeyLength) {
     return Entry.getKeyLength(mapEntry) - rootKeyLength - EntryKey.CHILD_TRAILER_BYTES;
+  }
+
+  boolean isSorted() {
+    return isSorted;
+  }
+
+  int getFieldBytes() {
+    return isSorted ? TREE + Long.BYTES : TREE;
+  }
+
+  /** Returns the null address unless the map is sorted and has a tree. */
+  long getTree(long rootEntry) {
+    return isSorted && existsIn(rootEntry)
+        ? Memory.getLong(rootEntry + fieldOffset + TREE)
+        : Memory.NULL;
+  }
+
+  void setTree(long rootEntry, long node) {
+    Memory.putLong(rootEntry + fieldOffset + TREE, node);
   }
 
   void linkEntry(long rootEntry, long mapEntry) {

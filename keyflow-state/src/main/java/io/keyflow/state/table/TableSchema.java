@@ -25,8 +25,8 @@ public final class TableSchema {
       StateLayout.Slot slot = layout.slots().get(index);
       if (slot.kind() == SlotKind.MAP) {
         fieldIndexBySlot[index] = mapFields.size();
-        mapFields.add(new MapField(index, offset));
-        offset += MapField.FIELD_BYTES;
+        mapFields.add(new MapField(index, offset, slot.isSorted()));
+        offset += mapFields.getLast().getFieldBytes();
       } else {
         fieldIndexBySlot[index] = cells.size();
         cells.add(new Cell(index, offset, slot, true));

@@ -2,6 +2,7 @@ package io.keyflow.worker.dataflow;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.keyflow.api.graph.InvalidParameterException;
 import io.keyflow.operators.view.KeyHeldException;
 import io.keyflow.operators.view.ViewReader;
 import io.keyflow.routing.KeyGroups;
@@ -9,6 +10,7 @@ import io.keyflow.runtime.Clock;
 import io.keyflow.worker.shuffle.TaskPartitioner;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -100,9 +102,12 @@ final class ViewWarmUp {
       ViewReader reader = readers.get(TaskPartitioner.getTaskIndex(keyGroup, readers.size()));
       try {
         hasSucceeded |=
-            reader.readPage(viewIndex, keyGroup, key, key.length, 0) == ViewReader.Result.FOUND;
+            reader.readPage(viewIndex, keyGroup, key, key.length, Map.of())
+                == ViewReader.Result.FOUND;
       } catch (KeyHeldException _) {
         // The stage has failed for the key, not the view.
+      } catch (InvalidParameterException _) {
+        return Optional.empty(); // The view has a required parameter.
       } catch (LinkageError e) {
         return Optional.of(e);
       } catch (RuntimeException | StackOverflowError | AssertionError e) {

@@ -1,5 +1,6 @@
 package io.keyflow.worker.serving;
 
+import io.keyflow.api.graph.InvalidParameterException;
 import io.keyflow.api.graph.JobGraph;
 import io.keyflow.operators.call.HeapExhaustion;
 import io.keyflow.operators.view.ViewPrefetcher;
@@ -13,7 +14,6 @@ import io.keyflow.worker.serving.ServingState.Ownership;
 import io.keyflow.worker.shuffle.TaskPartitioner;
 import java.lang.invoke.VarHandle;
 import java.util.ArrayList;
-import java.util.HexFormat;
 import java.util.List;
 import java.util.OptionalInt;
 import org.jspecify.annotations.Nullable;
@@ -204,25 +204,12 @@ final class LeasedStateReader implements BackendReader {
     ClassLoader previous = thread.getContextClassLoader();
     thread.setContextClassLoader(route.views.stages().getCode().classLoader());
     try {
-      return reader.readPage(
-          route.indexInStage,
-          keyGroup,
-          key,
-          keyLength,
-          parseCursor(options.parameters().getOrDefault(ReadOptions.CURSOR, "")));
+      return reader.readPage(route.indexInStage, keyGroup, key, keyLength, options.parameters());
+    } catch (InvalidParameterException e) {
+      throw new InvalidReadException(String.valueOf(e.getMessage()));
     } finally {
       thread.setContextClassLoader(previous);
     }
-  }
-
-  private static long parseCursor(String cursor) {
-    if (cursor.isEmpty()) {
-      return 0;
-    }
-    if (cursor.length() != 2 * Long.BYTES || !cursor.chars().allMatch(HexFormat::isHexDigit)) {
-      throw new InvalidReadException("The view's name has a malformed cursor.");
-    }
-    return HexFormat.fromHexDigitsToLong(cursor);
   }
 
   private boolean readIfOwner(

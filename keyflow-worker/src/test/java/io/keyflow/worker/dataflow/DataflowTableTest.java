@@ -429,7 +429,7 @@ class DataflowTableTest {
                 0,
                 TaskPartitioner.getTaskIndex(
                     keyGroup, worker.dataflow.getJob().getKeyedTaskCount()));
-    ViewReader.Result result = reader.readPage(1, keyGroup, keyBytes, keyBytes.length, 0);
+    ViewReader.Result result = reader.readPage(1, keyGroup, keyBytes, keyBytes.length, Map.of());
     return result == ViewReader.Result.FOUND
         ? new String(reader.getJsonArray(), 0, reader.getJsonLength(), UTF_8)
         : result.name();
