@@ -20,6 +20,10 @@
       <artifactId>keyflow-protocol</artifactId>
     </dependency>
     <dependency>
+      <groupId>io.keyflow</groupId>
+      <artifactId>keyflow-state</artifactId>
+    </dependency>
+    <dependency>
       <groupId>at.yawk.lz4</groupId>
       <artifactId>lz4-java</artifactId>
     </dependency>

@@ -113,17 +113,6 @@ public interface NodeEnvironment {
       Executor callbackExecutor,
       Consumer<T> onResult,
       Consumer<Exception> onFailure) {
-    getBlockingExecutor()
-        .execute(
-            () -> {
-              T result;
-              try {
-                result = call.call();
-              } catch (Exception failure) {
-                callbackExecutor.execute(() -> onFailure.accept(failure));
-                return;
-              }
-              callbackExecutor.execute(() -> onResult.accept(result));
-            });
+    BlockingCalls.startCall(getBlockingExecutor(), call, callbackExecutor, onResult, onFailure);
   }
 }

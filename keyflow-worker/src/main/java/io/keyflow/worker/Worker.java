@@ -8,6 +8,7 @@ import io.keyflow.worker.control.WorkerController;
 import io.keyflow.worker.dataflow.TaskGraph;
 import io.keyflow.worker.lease.DeathDetector;
 import io.keyflow.worker.memory.WorkerMemory;
+import io.keyflow.worker.segment.SegmentService;
 import io.keyflow.worker.task.WorkerJob;
 
 /**
@@ -69,6 +70,7 @@ public final class Worker {
                 environment,
                 settings.createDataflowSettings(incarnation, job.fingerprint()),
                 memory,
+                new SegmentService(environment, store),
                 job,
                 controlExecutor,
                 listener));

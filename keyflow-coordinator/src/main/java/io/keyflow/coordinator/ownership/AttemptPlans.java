@@ -35,6 +35,7 @@ final class AttemptPlans {
   private final long startReadUpToMillis;
   private final boolean hasCatchUpOffsets;
   private final List<String> addedStages;
+  private final long segmentGeneration;
 
   /**
    * With {@link #startNanos}, gives a member whose plan is late the same job time as the others.
@@ -57,6 +58,10 @@ final class AttemptPlans {
             .flatMap(member -> member.getSplitsList().stream())
             .collect(groupingBy(SplitId::getSource, TreeMap::new, toList()));
     addedStages = MetadataQueries.listAddedStages(metadata);
+    segmentGeneration =
+        metadata.getCheckpointsCount() == 0
+            ? 0
+            : MetadataQueries.getDurableCheckpoint(metadata).getSegmentGeneration();
     startReadUpToMillis = MetadataQueries.getReadUpToMillis(metadata);
     hasCatchUpOffsets =
         startPositions.values().stream().anyMatch(SplitPosition::hasCatchUpOffset)
@@ -81,6 +86,7 @@ final class AttemptPlans {
         .setAttempt(context.getAttemptNumber().value())
         .setEpoch(context.getEpoch().value())
         .setRestoreCheckpoint(context.getMetadata().getAttempt().getRestoreCheckpoint())
+        .setSegmentGeneration(segmentGeneration)
         .setReadUpToMillis(startReadUpToMillis)
         .setHasCatchUpOffsets(hasCatchUpOffsets)
         .setJobFingerprint(context.getMetadata().getJob().getFingerprint())

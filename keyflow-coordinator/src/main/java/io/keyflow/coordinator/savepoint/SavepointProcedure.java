@@ -140,6 +140,8 @@ public final class SavepointProcedure {
                 .allMatch(
                     Set.of(
                             WaitReason.Code.CHECKPOINT_DELAYED,
+                            WaitReason.Code.DISK_FILLING,
+                            WaitReason.Code.DISK_FAILING,
                             WaitReason.Code.CERTIFICATE_EXPIRING,
                             WaitReason.Code.CREDENTIALS_INVALID)
                         ::contains),

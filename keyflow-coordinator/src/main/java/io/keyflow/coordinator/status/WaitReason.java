@@ -35,6 +35,8 @@ public record WaitReason(Code code, @Nullable String worker, String message) {
     HELD_EVENTS_FULL,
     THREADS_ABANDONED,
     MEMORY_FULL,
+    DISK_FILLING,
+    DISK_FAILING,
     CHECKPOINT_UNREADABLE,
     CHECKPOINT_FAILING,
     CHECKPOINT_DELAYED,

@@ -37,7 +37,7 @@ class ModuleDependencyTest {
       state,       api
       operators,   api state
       testkit,     api state operators routing
-      checkpoint,  api routing protocol
+      checkpoint,  api routing protocol state
       query,       routing protocol runtime http
       coordinator, api routing protocol runtime http checkpoint
       worker,      api routing protocol runtime checkpoint query state operators
@@ -80,8 +80,9 @@ class ModuleDependencyTest {
         .that()
         .resideOutsideOfPackages("io.keyflow.state..", "io.keyflow.operators..")
         .should()
-        .dependOnClassesThat()
-        .resideInAPackage("io.keyflow.state.*..")
+        .dependOnClassesThat(
+            resideInAPackage("io.keyflow.state.*..")
+                .and(resideOutsideOfPackages("io.keyflow.state.cold")))
         .check(CLASSES);
   }
 

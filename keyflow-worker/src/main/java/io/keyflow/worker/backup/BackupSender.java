@@ -245,6 +245,18 @@ final class BackupSender {
         .toList();
   }
 
+  /** Returns the backups and the future owners that have been sent {@code keyGroup}. */
+  List<WorkerDescriptor> listHolders(int keyGroup) {
+    var keyGroups = new BitSet();
+    keyGroups.set(keyGroup);
+    return Stream.concat(streamsByHolder.values().stream(), futureOwnerStreams.stream())
+        .map(stream -> stream.describeCopies(keyGroups))
+        .filter(backup -> backup.getKeyGroups().getRunsCount() > 0)
+        .map(BackupTarget::getHolder)
+        .distinct()
+        .toList();
+  }
+
   void closeStreams() {
     streamsByHolder.values().forEach(BackupStream::close);
     streamsByHolder.clear();

@@ -12,7 +12,9 @@ import io.keyflow.runtime.Scheduler;
 import io.keyflow.runtime.transport.Transport;
 import io.keyflow.state.CopyLoader;
 import io.keyflow.state.DetachedKeyGroup;
+import io.keyflow.state.cold.SegmentId;
 import io.keyflow.worker.memory.BackupMemory;
+import io.keyflow.worker.segment.SegmentService;
 import io.keyflow.worker.task.BackupFeed;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -40,6 +42,7 @@ public final class BackupService implements Backups {
   private final BackupHolder holder;
   private final OwnerAcceptor acceptor;
   private final LogPartExchange logParts;
+  private final SegmentAnnouncements announcements;
   private final long incarnation;
 
   /** Confined to the control thread. */
@@ -60,7 +63,8 @@ public final class BackupService implements Backups {
       long incarnation,
       int port,
       BackupStages job,
-      BackupMemory memory) {
+      BackupMemory memory,
+      SegmentService segments) {
     this.incarnation = incarnation;
     this.job = job;
     // A transport of its own, so that state never waits behind records or delays them (B3).
@@ -69,7 +73,9 @@ public final class BackupService implements Backups {
     sender = new BackupSender(transport, environment.getEventLog(), incarnation, job);
     holder = new BackupHolder(job, memory);
     logParts = new LogPartExchange(transport, incarnation);
-    acceptor = new OwnerAcceptor(incarnation, holder, logParts);
+    announcements = new SegmentAnnouncements(transport, incarnation, segments);
+    segments.setAnnouncer(this::announceSegment);
+    acceptor = new OwnerAcceptor(incarnation, holder, logParts, announcements);
     transport.listen(port, acceptor::acceptConnection);
     scheduler.scheduleRepeatedly(MEMORY_CHECK_INTERVAL, holder::checkMemory);
   }
@@ -135,6 +141,7 @@ public final class BackupService implements Backups {
           holder.changeJob(attempt, stages);
           holder.retainOwners(memberIncarnations);
           logParts.retainSenders(memberIncarnations);
+          announcements.retainPeers(memberIncarnations);
           sender.setJob(stages, addedStageIndexes);
           sender.startAttempt(attempt, checkpointId, continuedBackups);
           holder.preparePromotions(memberIncarnations);
@@ -251,6 +258,11 @@ public final class BackupService implements Backups {
         });
   }
 
+  private void announceSegment(SegmentId id, int keyGroup, int sizeBytes, Runnable listener) {
+    scheduler.execute(
+        () -> announcements.announceSegment(sender.listHolders(keyGroup), id, sizeBytes, listener));
+  }
+
   public LogParts getLogParts() {
     return logParts;
   }
@@ -265,6 +277,7 @@ public final class BackupService implements Backups {
     stopSending();
     scheduler.execute(holder::close);
     scheduler.execute(logParts::closeLink);
+    scheduler.execute(() -> announcements.retainPeers(Set.of()));
     releaseDeltasUpTo(CheckpointId.MAX);
   }
 }

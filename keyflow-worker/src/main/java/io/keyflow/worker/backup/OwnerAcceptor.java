@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Accepts the connections of owners, and passes each to the {@link BackupHolder}, the {@link
- * LogPartExchange} or the handoff that its request names.
+ * LogPartExchange}, the {@link SegmentAnnouncements} or the handoff that its request names.
  *
  * <p>Thread ownership: the transfer thread.
  */
@@ -19,13 +19,19 @@ final class OwnerAcceptor {
   private final long incarnation;
   private final BackupHolder holder;
   private final LogPartExchange logParts;
+  private final SegmentAnnouncements announcements;
 
   /** Those whose handoff this worker has not heard of yet. */
   private final List<InboundConnection> waitingConnections = new ArrayList<>();
 
   private @Nullable HandoffStreams handoff;
 
-  OwnerAcceptor(long incarnation, BackupHolder holder, LogPartExchange logParts) {
+  OwnerAcceptor(
+      long incarnation,
+      BackupHolder holder,
+      LogPartExchange logParts,
+      SegmentAnnouncements announcements) {
+    this.announcements = announcements;
     this.logParts = logParts;
     this.incarnation = incarnation;
     this.holder = holder;
@@ -76,6 +82,8 @@ final class OwnerAcceptor {
     void selectHandler() {
       if (request.getLogParts()) {
         handler = logParts.acceptSender(connection, request.getOwnerIncarnation());
+      } else if (request.getSegmentAnnouncements()) {
+        handler = announcements.acceptOwner(connection, request.getOwnerIncarnation());
       } else if (request.getHandoffEpoch() == 0) {
         handler = holder.acceptOwner(connection, request);
       } else if (handoff == null || request.getHandoffEpoch() > handoff.getEpoch().value()) {

@@ -1,6 +1,7 @@
 package io.keyflow.worker.control;
 
 import io.keyflow.api.connector.CheckpointStore;
+import io.keyflow.checkpoint.SegmentDirectory;
 import io.keyflow.protocol.ProtocolVersions;
 import io.keyflow.protocol.control.AttemptFailure;
 import io.keyflow.protocol.control.AttemptPlan;
@@ -307,6 +308,8 @@ public final class WorkerController {
                     plan.hasReplicatedRestore()
                         ? clock.getElapsedNanos() + STATISTICS_DELAY_AFTER_PLAN_NANOS
                         : 0;
+                dataflow.setSegmentDirectory(
+                    new SegmentDirectory(link.getClusterId(), plan.getSegmentGeneration()));
                 attempts.startAttempt(plan, assignment, jobs.enterAttempt(plan));
                 checkpoints.onAttemptStarted();
                 ownership.onAttemptStarted();

@@ -2,6 +2,7 @@ package io.keyflow.worker.dataflow;
 
 import io.keyflow.api.connector.CheckpointStore;
 import io.keyflow.api.evolution.JobSchema;
+import io.keyflow.checkpoint.SegmentDirectory;
 import io.keyflow.protocol.control.Assignment;
 import io.keyflow.protocol.control.HeldEventsRequest;
 import io.keyflow.protocol.control.HeldEventsResponse;
@@ -83,6 +84,9 @@ public interface Dataflow extends AutoCloseable {
 
   /** Frees the deltas that a completed snapshot contains (K3). Idempotent. */
   void completeSnapshot(CheckpointId checkpointId);
+
+  /** Selects where the segments of the next attempt are. */
+  void setSegmentDirectory(SegmentDirectory directory);
 
   LogParts getLogParts();
 

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.keyflow.api.connector.CheckpointStore;
 import io.keyflow.api.evolution.JobSchema;
+import io.keyflow.checkpoint.SegmentDirectory;
 import io.keyflow.protocol.assignment.AssignmentUpdates;
 import io.keyflow.protocol.assignment.Move;
 import io.keyflow.protocol.control.Assignment;
@@ -26,6 +27,7 @@ import io.keyflow.worker.backup.HandoffStreams;
 import io.keyflow.worker.backup.LogParts;
 import io.keyflow.worker.memory.MemoryQuota;
 import io.keyflow.worker.memory.WorkerMemory;
+import io.keyflow.worker.segment.SegmentService;
 import io.keyflow.worker.shuffle.Exchange;
 import io.keyflow.worker.shuffle.SavePlan;
 import io.keyflow.worker.task.MailboxTask;
@@ -35,6 +37,7 @@ import io.keyflow.worker.task.resubmit.ResubmissionTask;
 import io.keyflow.worker.task.source.SourceTask;
 import java.time.Duration;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Queue;
@@ -65,6 +68,7 @@ public final class TaskGraph implements Dataflow {
   private final BackupService backups;
   private final NodeEnvironment environment;
   private final WorkerMemory memory;
+  private final SegmentService segments;
   private final CurrentTables tables;
   private final EpochFactory epochs;
 
@@ -96,6 +100,7 @@ public final class TaskGraph implements Dataflow {
       NodeEnvironment environment,
       DataflowSettings settings,
       WorkerMemory memory,
+      SegmentService segments,
       WorkerJob code,
       Scheduler controlExecutor,
       DataflowListener listener) {
@@ -107,6 +112,7 @@ public final class TaskGraph implements Dataflow {
     this.listener = listener;
     this.environment = environment;
     this.memory = memory;
+    this.segments = segments;
     job = new JobRuntime(environment, settings, code, JobSchema.of(code.graph()), null);
     job.exportMeters();
     tasks = job.getTasks();
@@ -125,7 +131,8 @@ public final class TaskGraph implements Dataflow {
             settings.incarnation(),
             settings.transferPort(),
             job.getBackupStages(),
-            memoryQuota.getBackupMemory());
+            memoryQuota.getBackupMemory(),
+            segments);
 
     epochs = new EpochFactory(settings, clock, controlExecutor, exchange, job, memoryQuota);
     queueLimiter = new QueueLimiter(settings.shuffle(), memory, tasks);
@@ -284,6 +291,11 @@ public final class TaskGraph implements Dataflow {
   }
 
   @Override
+  public void setSegmentDirectory(SegmentDirectory directory) {
+    segments.setDirectory(directory);
+  }
+
+  @Override
   public LogParts getLogParts() {
     return backups.getLogParts();
   }
@@ -362,7 +374,10 @@ public final class TaskGraph implements Dataflow {
 
   @Override
   public List<WaitCondition> getWaitConditions(boolean isCatchingUp) {
-    return monitor.getWaitConditions(current, epoch, isCatchingUp);
+    List<WaitCondition> conditions =
+        new ArrayList<>(monitor.getWaitConditions(current, epoch, isCatchingUp));
+    conditions.addAll(segments.getWaitConditions());
+    return conditions;
   }
 
   @Override
@@ -392,6 +407,7 @@ public final class TaskGraph implements Dataflow {
   @Override
   public WorkerStatistics sampleStatistics() {
     return monitor.sampleStatistics(current, epoch, isWarmingUp).toBuilder()
+        .setSegmentCache(segments.getStatistics())
         .addAllFailedBackupHolders(backups.getFailedHolders())
         .build();
   }
@@ -401,6 +417,7 @@ public final class TaskGraph implements Dataflow {
     abandonAttempt();
     exchange.skipEpoch(OwnershipEpoch.MAX);
     backups.close();
+    segments.close();
     discardPreparedJob();
     deposedJobs.forEach(deposed -> deposed.stopTasks(MailboxTask::stopThread));
     deposedJobs.clear();

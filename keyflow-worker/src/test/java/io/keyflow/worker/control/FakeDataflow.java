@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.keyflow.api.connector.CheckpointStore;
 import io.keyflow.api.evolution.JobSchema;
 import io.keyflow.api.evolution.StageSchema;
+import io.keyflow.checkpoint.SegmentDirectory;
 import io.keyflow.operators.view.ViewReader;
 import io.keyflow.protocol.backup.LogPart;
 import io.keyflow.protocol.control.Assignment;
@@ -271,6 +272,9 @@ final class FakeDataflow implements Dataflow, JobStages {
   public long getReadUpToNanos(int stageIndex, int taskIndex) {
     return readUpToNanos;
   }
+
+  @Override
+  public void setSegmentDirectory(SegmentDirectory directory) {}
 
   @Override
   public List<WaitCondition> getWaitConditions(boolean isCatchingUp) {

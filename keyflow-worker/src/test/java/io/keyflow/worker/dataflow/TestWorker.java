@@ -11,9 +11,11 @@ import io.keyflow.protocol.control.WorkerDescriptor;
 import io.keyflow.protocol.id.AttemptId;
 import io.keyflow.routing.KeyGroups;
 import io.keyflow.runtime.config.Settings;
+import io.keyflow.testsupport.connector.SimulatedStore;
 import io.keyflow.testsupport.runtime.SimulatedProcess;
 import io.keyflow.testsupport.runtime.SimulatedTasklet;
 import io.keyflow.worker.WorkerConfig;
+import io.keyflow.worker.segment.SegmentService;
 import io.keyflow.worker.shuffle.ShuffleConfig;
 import io.keyflow.worker.shuffle.TaskPartitioner;
 import io.keyflow.worker.task.FailureSettings;
@@ -79,6 +81,7 @@ final class TestWorker implements DataflowListener {
             environment,
             dataflowSettings,
             memory,
+            new SegmentService(environment, new SimulatedStore()),
             new WorkerJob(graph, "test", sources),
             environment.createScheduler("control"),
             this);

@@ -1,0 +1,226 @@
+package io.keyflow.worker.segment;
+
+import io.keyflow.protocol.control.WaitCondition;
+import io.keyflow.runtime.BlockingCalls;
+import io.keyflow.runtime.Scheduler;
+import io.keyflow.runtime.disk.Disk;
+import io.keyflow.state.cold.SegmentId;
+import io.keyflow.state.cold.SegmentUsage;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Makes the disk's files follow the segments that this worker's key groups and backups refer to.
+ * Files age only while the worker has its state, so they outlast a restart and a stop of the job.
+ *
+ * <p>Thread ownership: the segment thread. Any thread may call the setters, {@link #activate} and
+ * {@link #getStatus}.
+ */
+final class SegmentCache {
+  private static final Logger LOG = LoggerFactory.getLogger(SegmentCache.class);
+  private static final Duration TICK_INTERVAL = Duration.ofSeconds(1);
+
+  /** A job without cold keys only has to delete the files of an earlier one. */
+  private static final Duration IDLE_START_DELAY = Duration.ofMinutes(1);
+
+  /** Covers a rollback, and the time until a backup refers to an announced segment. */
+  private static final int MAX_UNUSED_TICKS = 20;
+
+  private static final int MAX_UNUSED_TICKS_WHILE_FILLING = 3;
+  private static final int TICKS_PER_LISTING = 60;
+
+  /**
+   * The state of the cache at its latest tick.
+   *
+   * @param downloadSeconds the expected time until nothing is missing, or -1 if there is no
+   *     progress
+   */
+  record Status(
+      DiskUsage usage,
+      long downloadSeconds,
+      long downloadedBytes,
+      List<WaitCondition> conditions) {}
+
+  private final Disk disk;
+  private final Scheduler scheduler;
+  private final SegmentFiles files;
+  private final SegmentDownloader downloader;
+  private final AtomicBoolean isActive = new AtomicBoolean();
+  private volatile List<SegmentUsage> ownedSegments = List.of();
+  private volatile List<SegmentUsage> heldSegments = List.of();
+  private volatile boolean hasState;
+  private volatile boolean isRoomRequested;
+  private volatile boolean isClosed;
+  private volatile Status status = new Status(DiskUsage.UNKNOWN, 0, 0, List.of());
+  private Disk.Space space = DiskUsage.UNKNOWN.space();
+  private boolean isMeasuring;
+  private long tickCount;
+  private double downloadedBytesPerTick;
+
+  SegmentCache(Disk disk, Scheduler scheduler, SegmentFiles files, SegmentDownloader downloader) {
+    this.disk = disk;
+    this.scheduler = scheduler;
+    this.files = files;
+    this.downloader = downloader;
+    scheduler.schedule(IDLE_START_DELAY, this::activate);
+  }
+
+  /** Starts the ticks. */
+  void activate() {
+    if (!isActive.get() && isActive.compareAndSet(false, true)) {
+      scheduler.execute(this::runTick);
+    }
+  }
+
+  /** {@code isComplete} is false while the worker is no member, or restores its key groups. */
+  void setOwnedSegments(List<SegmentUsage> segments, boolean isComplete) {
+    ownedSegments = segments;
+    hasState = isComplete;
+    if (!segments.isEmpty()) {
+      activate();
+    }
+  }
+
+  void setHeldSegments(List<SegmentUsage> segments) {
+    heldSegments = segments;
+    if (!segments.isEmpty()) {
+      activate();
+    }
+  }
+
+  /** Returns whether the disk has room for more cold keys. */
+  boolean requestRoom() {
+    activate();
+    isRoomRequested = true;
+    return !status.usage().isFull();
+  }
+
+  Status getStatus() {
+    return status;
+  }
+
+  void close() {
+    isClosed = true;
+  }
+
+  private void runTick() {
+    if (isClosed) {
+      downloader.setMissingSegments(List.of());
+      return;
+    }
+    scheduler.schedule(TICK_INTERVAL, this::runTick);
+    if (tickCount++ % TICKS_PER_LISTING == 0 || !files.isListed()) {
+      files.startListing();
+    }
+    List<SegmentUsage> missing = findMissingSegments();
+    var usage =
+        new DiskUsage(
+            space, files.getUsedBytes(), missing.stream().mapToLong(SegmentUsage::sizeBytes).sum());
+    if (hasState) {
+      files.deleteUnusedFiles(
+          usage.isFilling() ? MAX_UNUSED_TICKS_WHILE_FILLING : MAX_UNUSED_TICKS, !usage.isFull());
+    }
+    downloader.setMissingSegments(selectFittingSegments(missing, usage.getAvailableBytes()));
+    boolean usesDisk = isRoomRequested || usage.cachedBytes() + usage.missingBytes() > 0;
+    if (usesDisk) {
+      measureSpace();
+    }
+    publishStatus(usesDisk ? usage : DiskUsage.UNKNOWN);
+  }
+
+  /** Returns those of owned key groups first. */
+  private List<SegmentUsage> findMissingSegments() {
+    Map<SegmentId, SegmentUsage> missing = new LinkedHashMap<>();
+    for (List<SegmentUsage> segments : List.of(ownedSegments, heldSegments)) {
+      for (SegmentUsage segment : segments) {
+        if (!files.useFile(segment.id(), segment.sizeBytes()) && segment.liveBytes() > 0) {
+          missing.putIfAbsent(segment.id(), segment);
+        }
+      }
+    }
+    return List.copyOf(missing.values());
+  }
+
+  private List<SegmentUsage> selectFittingSegments(List<SegmentUsage> missing, long roomBytes) {
+    List<SegmentUsage> selected = new ArrayList<>();
+    long remainingBytes = files.isListed() ? roomBytes : 0;
+    for (SegmentUsage segment : missing) {
+      remainingBytes -= segment.sizeBytes();
+      if (remainingBytes < 0) {
+        break;
+      }
+      selected.add(segment);
+    }
+    return selected;
+  }
+
+  private void measureSpace() {
+    if (!isMeasuring) {
+      isMeasuring = true;
+      BlockingCalls.startCall(
+          disk.getBackgroundExecutor(),
+          disk::measureSpace,
+          scheduler,
+          measured -> {
+            space = measured;
+            isMeasuring = false;
+          },
+          _ -> isMeasuring = false);
+    }
+  }
+
+  private void publishStatus(DiskUsage usage) {
+    Status previous = status;
+    if ((usage.isFilling() && !previous.usage().isFilling())
+        || (usage.isFull() && !previous.usage().isFull())) {
+      LOG.warn("{}", usage.describeShortage().orElseThrow().getMessage());
+    }
+    List<WaitCondition> conditions = new ArrayList<>(usage.describeShortage().stream().toList());
+    files
+        .getWriteFailure()
+        .filter(_ -> conditions.isEmpty() && usage.missingBytes() > 0)
+        .ifPresent(
+            failure ->
+                conditions.add(
+                    createCondition(
+                        WaitCondition.Kind.KIND_DISK_FAILING,
+                        "Cannot write to node.data-directory, so cold keys are read from the checkpoint store. Repair the disk, or drain the worker: "
+                            + failure)));
+    downloader
+        .findDamage()
+        .ifPresent(
+            damage ->
+                conditions.add(
+                    createCondition(
+                        WaitCondition.Kind.KIND_CHECKPOINT_UNREADABLE,
+                        "A segment of cold keys is neither on this worker's disk nor intact in the store: "
+                            + damage)));
+    long downloadedBytes = downloader.getDownloadedBytes();
+    status =
+        new Status(
+            usage,
+            estimateDownloadSeconds(previous, usage, downloadedBytes),
+            downloadedBytes,
+            List.copyOf(conditions));
+  }
+
+  private long estimateDownloadSeconds(Status previous, DiskUsage usage, long downloadedBytes) {
+    downloadedBytesPerTick =
+        previous.usage().missingBytes() == 0
+            ? SegmentDownloader.BYTES_PER_SECOND
+            : (downloadedBytesPerTick + (double) (downloadedBytes - previous.downloadedBytes()))
+                / 2;
+    double seconds = Math.ceil((double) usage.missingBytes() / downloadedBytesPerTick);
+    return downloadedBytesPerTick < 1024 ? -1 : (long) seconds;
+  }
+
+  private static WaitCondition createCondition(WaitCondition.Kind kind, String message) {
+    return WaitCondition.newBuilder().setKind(kind).setMessage(message).build();
+  }
+}
