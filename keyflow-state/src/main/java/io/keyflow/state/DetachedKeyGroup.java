@@ -1,7 +1,9 @@
 package io.keyflow.state;
 
+import io.keyflow.state.cold.SegmentUsage;
 import java.io.ByteArrayInputStream;
 import java.io.InputStream;
+import java.util.List;
 
 /**
  * A key group that is being restored and belongs to no store yet. It starts empty.
@@ -29,6 +31,11 @@ public interface DetachedKeyGroup extends AutoCloseable {
 
   /** Returns the off-heap memory that the key group holds. */
   long getSizeBytes();
+
+  /** Returns the segments that the key group's stubs refer to, oldest first. */
+  default List<SegmentUsage> listSegments() {
+    return List.of();
+  }
 
   /** Frees the memory. Has no effect after adoption or an earlier call. */
   @Override

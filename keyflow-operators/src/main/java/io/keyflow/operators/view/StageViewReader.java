@@ -123,7 +123,7 @@ public final class StageViewReader implements ViewReader, StateReader {
         throw new KeyHeldException(stageName, header.cause);
       }
       case TOO_LARGE -> Result.TOO_LARGE;
-      case BUSY -> Result.BUSY;
+      case BUSY, COLD -> Result.BUSY;
     };
   }
 

@@ -76,12 +76,10 @@ public final class ColdRecord {
     }
   }
 
-  /** Appends a state that has elements to a record's contents. Slots must ascend. */
-  public static void writeState(
-      ByteWriter contents, int slot, int elementCount, byte[] elements, int offset, int length) {
+  /** Starts a state in a record's contents. Its elements must follow, and slots must ascend. */
+  public static void beginState(ByteWriter contents, int slot, int elementCount) {
     contents.writeVarInt(slot);
     contents.writeVarInt(elementCount);
-    contents.writeBytes(elements, offset, length);
   }
 
   public ColdAddress getAddress() {

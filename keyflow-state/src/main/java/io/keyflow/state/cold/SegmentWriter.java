@@ -39,7 +39,7 @@ public final class SegmentWriter {
   /**
    * Appends a record, and returns its length.
    *
-   * @param contents the states as {@link ColdRecord#writeState} writes them, of at most {@link
+   * @param contents the states that {@link ColdRecord#beginState} has started, of at most {@link
    *     ColdRecord#MAX_CONTENT_BYTES}
    */
   public int addRecord(byte[] key, long version, ByteWriter contents) {

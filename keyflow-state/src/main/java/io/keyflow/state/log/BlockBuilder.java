@@ -176,6 +176,11 @@ final class BlockBuilder {
   }
 
   private void writeRecord(long entry, SegmentBuffer output, boolean isBase) {
+    if (Entry.isStub(entry)) {
+      RecordWriter.writeStub(output, group, entry);
+      output.endRecord();
+      return;
+    }
     RecordWriter.beginUpdate(output, group.getSchema(), entry);
     for (Cell cell : group.getSchema().getShape(Entry.getKind(entry)).getCells()) {
       if (!cell.existsIn(entry)) {

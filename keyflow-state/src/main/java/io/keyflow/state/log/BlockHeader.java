@@ -9,8 +9,8 @@ import io.keyflow.api.codec.DecodeException;
  * @param entryCount the number of entries that the key group has once the block is applied
  */
 record BlockHeader(int keyGroup, boolean isSelfContained, int entryCount) {
-  /** Version 2 adds the records of held entries, and version 3 the headers of elements. */
-  private static final int FORMAT_VERSION = 3;
+  /** Version 2 adds held entries, version 3 the headers of elements, and version 4 stubs. */
+  private static final int FORMAT_VERSION = 4;
 
   static BlockHeader readFrom(ByteReader input) {
     int version = input.readByte();

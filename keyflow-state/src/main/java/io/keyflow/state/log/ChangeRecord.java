@@ -1,7 +1,11 @@
 package io.keyflow.state.log;
 
+import static java.util.Objects.requireNonNull;
+
 import io.keyflow.api.codec.ByteReader;
 import io.keyflow.api.codec.DecodeException;
+import io.keyflow.state.cold.SegmentFormat;
+import io.keyflow.state.cold.SegmentId;
 import io.keyflow.state.memory.Memory;
 import io.keyflow.state.table.Cell;
 import io.keyflow.state.table.CellChange;
@@ -9,7 +13,9 @@ import io.keyflow.state.table.Entry;
 import io.keyflow.state.table.EntryChange;
 import io.keyflow.state.table.EntryKey;
 import io.keyflow.state.table.KeyGroup;
+import io.keyflow.state.table.Stub;
 import io.keyflow.state.table.TableSchema;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A reusable, decoded record of a block or an undo log. It refers to its {@link RecordInput}.
@@ -25,11 +31,18 @@ final class ChangeRecord {
   /** The tag of a held entry, whose kind is the tag of the version floor. */
   private static final int HELD_TAG = 16;
 
+  /** The record replaces the key's root entry, if it has one, by a stub. */
+  static final int STUB_TAG = 32;
+
   static final int END_OF_CELLS = 0;
 
   private final EntryChange change;
   private int tag;
   private long versionFloor;
+  private @Nullable Stub stub;
+
+  /** Whether the last {@link #applyTo} of a root entry's record found the key at its version. */
+  private boolean keepsVersion;
 
   ChangeRecord(TableSchema schema) {
     change = new EntryChange(schema);
@@ -57,7 +70,7 @@ final class ChangeRecord {
     if (hasOnlyCells) {
       tag &= ~CELLS_ONLY_FLAG;
     }
-    int updateTag = tag & ~DELETION_FLAG;
+    int updateTag = tag == STUB_TAG ? Entry.ROOT : tag & ~DELETION_FLAG;
     int kind = updateTag == HELD_TAG ? Entry.HELD : updateTag;
     if (kind < Entry.ROOT || kind > Entry.HELD || getUpdateTag(kind) != updateTag) {
       throw new DecodeException("Unknown record tag " + tag);
@@ -75,6 +88,8 @@ final class ChangeRecord {
       change.keepVersionAndTimestamp();
     } else if (tag == Entry.ROOT) {
       change.setVersionAndTimestamp(input.readVarLong(), input.readVarLong());
+    } else if (tag == STUB_TAG) {
+      stub = readStub(input);
     }
     if (tag == updateTag) {
       readCells(records, isUndo);
@@ -95,11 +110,13 @@ final class ChangeRecord {
   }
 
   /**
-   * Omits map entries, which change only with their root entry, and timers, which no view reads.
+   * Reports the key of the record that has just been undone. It omits map entries, which change
+   * only with their root entry, timers, which no view reads, and changes that keep the version,
+   * such as a load or an offload (R4).
    */
   void reportKey(KeyGroup group, UndoLog.KeyListener listener) {
     int updateTag = tag & ~DELETION_FLAG;
-    if (updateTag == Entry.ROOT) {
+    if ((updateTag == Entry.ROOT || tag == STUB_TAG) && !keepsVersion) {
       listener.onKeyUndone(group, getKeyHash());
     } else if (updateTag == HELD_TAG) {
       listener.onKeyUndone(group, change.getKey().getRootKey().getHash());
@@ -114,14 +131,21 @@ final class ChangeRecord {
     }
     change.getKey().setProbeHint(probeHint);
     long entry = group.findEntry(change.getKey());
+    keepsVersion = false;
     if ((tag & DELETION_FLAG) != 0) {
       if (entry != Memory.NULL) {
         group.removeEntry(entry, change.getKey());
       }
       return Memory.NULL;
     }
+    if (tag == STUB_TAG) {
+      Stub newStub = requireNonNull(stub);
+      keepsVersion = entry != Memory.NULL && Entry.getVersion(entry) == newStub.version();
+      return group.putStub(entry, change.getKey(), newStub);
+    }
     if (tag == Entry.ROOT) {
-      entry = group.widenEntry(entry);
+      keepsVersion = entry != Memory.NULL && change.keepsVersionOf(entry);
+      entry = Entry.isStub(entry) ? group.clearStub(entry) : group.widenEntry(entry);
     }
     checkKeptElements(entry);
     if (entry == Memory.NULL && tag == Entry.MAP_ENTRY) {
@@ -132,6 +156,27 @@ final class ChangeRecord {
 
   private DecodeException createKeyFailure(int keyLength) {
     return new DecodeException("Malformed key of %d bytes with tag %d".formatted(keyLength, tag));
+  }
+
+  private static Stub readStub(ByteReader input) {
+    var stub =
+        new Stub(
+            input.readVarLong(),
+            input.readVarLong(),
+            new SegmentId(input.readVarLong(), input.readLong()),
+            input.readVarInt(),
+            input.readVarInt(),
+            input.readVarInt());
+    if (stub.segmentBytes() > SegmentFormat.MAX_SEGMENT_BYTES
+        || stub.offset() < SegmentFormat.HEADER_BYTES
+        || stub.length() <= 0
+        || stub.length() > SegmentFormat.MAX_RECORD_BYTES
+        || (long) stub.offset() + stub.length() > stub.segmentBytes()) {
+      throw new DecodeException(
+          "A segment of %d bytes cannot have a record of %d bytes at offset %d"
+              .formatted(stub.segmentBytes(), stub.length(), stub.offset()));
+    }
+    return stub;
   }
 
   private void readCells(RecordInput records, boolean isUndo) {
@@ -204,9 +249,12 @@ final class ChangeRecord {
     }
   }
 
-  /** A block may list a map entry before its root entry, which is then created empty. */
+  /** A block may list a map entry before its root entry, which is then created or made empty. */
   private static void ensureRootEntry(KeyGroup group, EntryKey rootKey) {
-    if (group.findEntry(rootKey) == Memory.NULL) {
+    long rootEntry = group.findEntry(rootKey);
+    if (Entry.isStub(rootEntry)) {
+      group.clearStub(rootEntry);
+    } else if (rootEntry == Memory.NULL) {
       var creation = new EntryChange(group.getSchema());
       creation
           .getKey()

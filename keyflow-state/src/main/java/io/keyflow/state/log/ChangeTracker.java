@@ -5,7 +5,9 @@ import io.keyflow.state.table.Cell;
 import io.keyflow.state.table.CellChange;
 import io.keyflow.state.table.Entry;
 import io.keyflow.state.table.EntryChange;
+import io.keyflow.state.table.EntryKey;
 import io.keyflow.state.table.KeyGroup;
+import io.keyflow.state.table.Stub;
 import io.keyflow.state.table.TableSchema;
 
 /**
@@ -18,6 +20,9 @@ import io.keyflow.state.table.TableSchema;
 public final class ChangeTracker {
   /** The approximate size of a record without its key and elements. */
   private static final int RECORD_OVERHEAD_BYTES = 12;
+
+  /** The approximate size of a stub's record without its key. */
+  private static final int STUB_RECORD_BYTES = 30;
 
   private final TableSchema schema;
   private final UndoLog undoLog;
@@ -46,6 +51,31 @@ public final class ChangeTracker {
     return entry;
   }
 
+  /**
+   * Like {@link KeyGroup#putStub}, for the existing root entry whose key {@code change} has. The
+   * change's cells are overwritten.
+   */
+  public void putStub(KeyGroup group, long entry, EntryChange change, Stub stub) {
+    trackRemovalOfContents(group, entry, change);
+    group.addDirtyBytes(STUB_RECORD_BYTES - RECORD_OVERHEAD_BYTES);
+    group.putStub(entry, change.getKey(), stub);
+  }
+
+  /**
+   * Replaces a stub by the root entry that {@code change} fills, and returns that entry. Every cell
+   * is dirty with an empty base, so the next delta has the whole key, and later changes before the
+   * barrier need no undo record.
+   */
+  public long replaceStub(KeyGroup group, long stubEntry, EntryChange change) {
+    trackStub(group, stubEntry, change.getKey());
+    long entry = group.applyChange(group.clearStub(stubEntry), change);
+    for (CellChange cell : change.getCells()) {
+      cell.getCell().markDirty(entry, 0, 0);
+      group.addDirtyBytes(cell.getCell().getLength(entry));
+    }
+    return entry;
+  }
+
   /** Loads the memory in which {@link #deleteEntry} records a deletion in {@code group}. */
   public void prefetchDeletions(KeyGroup group) {
     loadedSum += Memory.getByte(snapshotter.predictDeletionAddress(group));
@@ -53,11 +83,7 @@ public final class ChangeTracker {
 
   /** Deletes the entry whose key {@code change} has. The change's cells are overwritten. */
   public void deleteEntry(KeyGroup group, long entry, EntryChange change) {
-    change.clearCells();
-    for (CellChange cellChange : change.getCells()) {
-      cellChange.setEmpty();
-    }
-    trackUpdate(group, entry, change);
+    trackRemovalOfContents(group, entry, change);
     if (Entry.isCreatedSinceBarrier(entry)) {
       group.addDirtyBytes(-change.getKey().getLength() - RECORD_OVERHEAD_BYTES);
     } else {
@@ -72,6 +98,32 @@ public final class ChangeTracker {
       group.setVersionFloor(Entry.getVersion(entry) + 1);
     }
     group.removeEntry(entry, change.getKey());
+  }
+
+  private void trackRemovalOfContents(KeyGroup group, long entry, EntryChange change) {
+    if (Entry.isStub(entry)) {
+      trackStub(group, entry, change.getKey());
+      return;
+    }
+    change.clearCells();
+    for (CellChange cellChange : change.getCells()) {
+      cellChange.setEmpty();
+    }
+    trackUpdate(group, entry, change);
+  }
+
+  private void trackStub(KeyGroup group, long stubEntry, EntryKey key) {
+    if (!group.isDirty(stubEntry)) {
+      if (group.isSnapshotInProgress()) {
+        snapshotter.captureEntry(group, stubEntry);
+      }
+      group.markDirty(stubEntry, key, false);
+      group.addDirtyBytes(key.getLength() + RECORD_OVERHEAD_BYTES);
+    }
+    if (undoLog.isRecording() && !Entry.isCreatedSinceBarrier(stubEntry)) {
+      RecordWriter.writeStub(undoLog.beginRecord(group), group, stubEntry);
+      undoLog.endRecord();
+    }
   }
 
   private void trackCreation(KeyGroup group, long entry, EntryChange change) {

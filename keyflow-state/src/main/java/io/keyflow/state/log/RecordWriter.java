@@ -1,8 +1,12 @@
 package io.keyflow.state.log;
 
+import static java.util.Objects.requireNonNull;
+
 import io.keyflow.state.memory.Memory;
 import io.keyflow.state.table.Cell;
 import io.keyflow.state.table.Entry;
+import io.keyflow.state.table.KeyGroup;
+import io.keyflow.state.table.Stub;
 import io.keyflow.state.table.TableSchema;
 import java.nio.ByteOrder;
 
@@ -11,6 +15,7 @@ final class RecordWriter {
   /** Room for the numbers of one call, each stored as a whole word, and for the slack of a copy. */
   private static final int MAX_OVERHEAD_BYTES = 48 + Memory.COPY_SLACK_BYTES;
 
+  private static final int MAX_STUB_NUMBER_BYTES = 50;
   private static final int VARINT_BITS_PER_WORD = 56;
   private static final long CONTINUATION_BITS = 0x8080808080808080L;
 
@@ -67,6 +72,20 @@ final class RecordWriter {
 
   static void writeDeletion(SegmentBuffer output, TableSchema schema, long entry) {
     output.setPosition(putKey(output, schema, entry, ChangeRecord.DELETION_FLAG));
+  }
+
+  /** Writes a record that makes the key cold, whatever its root entry is. */
+  static void writeStub(SegmentBuffer output, KeyGroup group, long stubEntry) {
+    Stub stub = requireNonNull(group.getStubs()).getStub(stubEntry);
+    output.setPosition(putKey(output, group.getSchema(), stubEntry, ChangeRecord.STUB_TAG));
+    long address = output.ensureWritable(MAX_STUB_NUMBER_BYTES + Long.BYTES);
+    address = putVarLong(address, stub.version());
+    address = putLongVarLong(address, stub.timestamp());
+    address = putLongVarLong(address, stub.segment().checkpointId());
+    putWord(address, stub.segment().nonce());
+    address = putLongVarLong(address + Long.BYTES, stub.segmentBytes());
+    address = putLongVarLong(address, stub.offset());
+    output.setPosition(putVarLong(address, stub.length()));
   }
 
   static void writeVersionFloor(SegmentBuffer output, long versionFloor) {

@@ -74,12 +74,12 @@ final class UndoApplier {
     }
     for (int index = end - 1; index >= start; index--) {
       KeyGroup group = recordGroups.get(index);
-      records.get(index).reportKey(group, keyListener);
       group.getLock().beginWrite();
       long entry = records.get(index).applyTo(group, prefetcher.getProbeHint(index - start));
       if (entry != Memory.NULL) {
         schema.getShape(Entry.getKind(entry)).markClean(entry);
       }
+      records.get(index).reportKey(group, keyListener);
       group.getLock().endWrite();
     }
   }

@@ -16,7 +16,8 @@ import java.util.Queue;
 
 /**
  * Removes the contents of dropped states by logged writes, at a rate that keeps the undo log and
- * the deltas small. Reads already ignore them, so its timing affects memory only.
+ * the deltas small. Reads already ignore them, so its timing affects memory only. A cold key loses
+ * them when it is loaded or its segment is compacted.
  *
  * <p>Thread ownership: the store's writer.
  */
@@ -88,7 +89,7 @@ final class DroppedStatePurge {
     }
     budgetBytes -= (group.getEntryCount() + 1) * SCAN_COST_BYTES;
     EntryKey key = rootChange.getKey();
-    group.forEachEntry(
+    group.forEachHotEntry(
         entry -> {
           if (Entry.getKind(entry) == Entry.ROOT && schema.hasElements(entry, true)) {
             key.loadFromEntry(entry);
@@ -102,7 +103,7 @@ final class DroppedStatePurge {
     budgetBytes -= CHANGE_COST_BYTES;
     rootChange.getKey().wrapBytes(Entry.ROOT, key, 0, key.length);
     long entry = group.findEntry(rootChange.getKey());
-    if (entry == Memory.NULL) {
+    if (entry == Memory.NULL || Entry.isStub(entry)) {
       return true;
     }
     group.getLock().beginWrite();

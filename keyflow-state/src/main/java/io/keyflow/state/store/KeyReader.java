@@ -1,7 +1,11 @@
 package io.keyflow.state.store;
 
+import static java.util.Objects.requireNonNull;
+
 import io.keyflow.api.codec.ByteReader;
 import io.keyflow.api.codec.ByteWriter;
+import io.keyflow.state.cold.ColdAddress;
+import io.keyflow.state.cold.ColdRecord;
 import io.keyflow.state.memory.Memory;
 import io.keyflow.state.table.Entry;
 import io.keyflow.state.table.EntryKey;
@@ -38,6 +42,8 @@ public final class KeyReader implements KeyState {
     NOT_OWNED,
     /** The key has held events; see {@link #getHeldHeader}. */
     HELD,
+    /** The key's state is in a segment; see {@link #getColdAddress}. The version is valid. */
+    COLD,
     /** The function asked for more than {@link #setSizeLimit} permits. */
     TOO_LARGE,
     /** A write section stayed open for milliseconds. */
@@ -133,7 +139,7 @@ public final class KeyReader implements KeyState {
     } catch (ReadLimitException _) {
       return Result.TOO_LARGE;
     } finally {
-      section.resumeWriter();
+      section.finishRead();
       if (runIndex > 0) {
         valueByLookup.clear();
       }
@@ -168,7 +174,7 @@ public final class KeyReader implements KeyState {
     } catch (ReadLimitException _) {
       return Result.TOO_LARGE;
     } finally {
-      section.resumeWriter();
+      section.finishRead();
     }
   }
 
@@ -183,13 +189,14 @@ public final class KeyReader implements KeyState {
     try {
       // The lookup of the key group comes first, because an adoption adds its keys before itself.
       Result outcome = startRun(advanceCopy);
-      return (outcome != Result.FOUND && outcome != Result.ABSENT)
-          || (outcome == Result.FOUND && rolledBackKeys.containsTimestamp(section.getTimestamp()))
+      boolean keyExists = outcome == Result.FOUND || outcome == Result.COLD;
+      return (!keyExists && outcome != Result.ABSENT)
+          || (keyExists && rolledBackKeys.containsTimestamp(section.getTimestamp()))
           || rolledBackKeys.containsKey(keyGroup, section.getKey().getHash());
     } catch (ReadLimitException _) {
       return true; // Only a held key's header is copied.
     } finally {
-      section.resumeWriter();
+      section.finishRead();
     }
   }
 
@@ -230,6 +237,19 @@ public final class KeyReader implements KeyState {
               KeyGroup group = groups.findGroup(id);
               return group != null && group.getLock().isWriteOpen();
             });
+  }
+
+  /** Returns the record that the last read, whose result was {@link Result#COLD}, needs. */
+  public ColdAddress getColdAddress() {
+    return requireNonNull(section.getColdAddress(), "The last read found no cold key");
+  }
+
+  /**
+   * Lets later reads use {@code record} if they find a stub with its address. They are ordinary
+   * reads of the key's version at that time, and leave the key cold (K11). Null forgets the record.
+   */
+  public void setColdRecord(@Nullable ColdRecord record) {
+    section.setColdRecord(record);
   }
 
   /** Returns the header of the key that the last read found held. */
@@ -344,6 +364,9 @@ public final class KeyReader implements KeyState {
       return Result.HELD;
     }
     version = section.getVersion();
+    if (section.getColdAddress() != null) {
+      return Result.COLD;
+    }
     return section.getEntry() == Memory.NULL ? Result.ABSENT : Result.FOUND;
   }
 

@@ -5,6 +5,7 @@ import io.keyflow.api.codec.ByteWriter;
 import io.keyflow.api.codec.CapacityExceededException;
 import io.keyflow.api.codec.Codec;
 import io.keyflow.state.StateLimitException;
+import io.keyflow.state.cold.ColdAddress;
 import io.keyflow.state.log.ChangeTracker;
 import io.keyflow.state.memory.Memory;
 import io.keyflow.state.table.CellChange;
@@ -34,6 +35,7 @@ public final class KeyTransaction implements KeyState {
   private final TimerWriter timerWriter;
   private final StateLimits limits;
   private final KeyWatches watches;
+  private final ColdKeys coldKeys;
   private final Runnable accessCheck;
   private final EntryShape shape;
   private final EntryCopier copier;
@@ -49,6 +51,7 @@ public final class KeyTransaction implements KeyState {
   private KeyGroup group;
   private long entry;
   private boolean isKeyHeld;
+  private boolean isKeyCold;
   private boolean hasStateWrites;
   private long childWriteBytes;
   private long bufferedChildBytes;
@@ -60,6 +63,7 @@ public final class KeyTransaction implements KeyState {
       TimerWriter timerWriter,
       StateLimits limits,
       KeyWatches watches,
+      ColdKeys coldKeys,
       Runnable accessCheck) {
     this.schema = schema;
     this.tracker = tracker;
@@ -67,6 +71,7 @@ public final class KeyTransaction implements KeyState {
     this.timerWriter = timerWriter;
     this.limits = limits;
     this.watches = watches;
+    this.coldKeys = coldKeys;
     this.accessCheck = accessCheck;
     heldClock = new ExpiryClock(schema.getLayout());
     headerKey = new EntryKey(schema);
@@ -115,6 +120,14 @@ public final class KeyTransaction implements KeyState {
   /** Returns whether the key has a header in {@link HeldEntries}. */
   public boolean isKeyHeld() {
     return isKeyHeld;
+  }
+
+  /**
+   * Returns null unless the key is cold. Then its state cannot be accessed: load the record at this
+   * address with {@link ColdKeys#loadKey}, and begin another transaction (K11).
+   */
+  public @Nullable ColdAddress getColdAddress() {
+    return isKeyCold ? group.findColdAddress(entry) : null;
   }
 
   @Override
@@ -253,6 +266,10 @@ public final class KeyTransaction implements KeyState {
     if (!hasStateWrites && !timerWriter.hasUncommittedWrites()) {
       return;
     }
+    if (isKeyCold) {
+      timerWriter.commitWrites();
+      return;
+    }
     boolean hasState = prepareChange(sourceTimestamp);
     long oldEntry = entry;
     SequenceLock lock = group.getLock();
@@ -276,6 +293,7 @@ public final class KeyTransaction implements KeyState {
     if (hasStateWrites) {
       boolean hasState = prepareChange(Long.MIN_VALUE);
       change.keepVersionAndTimestamp();
+      coldKeys.recordHiddenWrite(group, key);
       group.getLock().beginWrite();
       writeState(hasState);
       group.getLock().endWrite();
@@ -290,8 +308,9 @@ public final class KeyTransaction implements KeyState {
     key.wrapHashedBytes(Entry.ROOT, array, offset, length, hash);
     key.setProbeHint(probeHint);
     entry = keyGroup.findEntry(key);
+    isKeyCold = false;
     if (shape.isNarrow(entry)) {
-      widenEntry();
+      openNarrowEntry();
     }
     isKeyHeld = keyGroup.findHeldHeader(key, headerKey) != Memory.NULL;
     if (!isKeyHeld) {
@@ -305,7 +324,11 @@ public final class KeyTransaction implements KeyState {
     removeKeyIfExpired(heldClock);
   }
 
-  private void widenEntry() {
+  private void openNarrowEntry() {
+    isKeyCold = Entry.isStub(entry);
+    if (isKeyCold) {
+      return;
+    }
     group.getLock().beginWrite();
     group.widenEntry(entry);
     group.getLock().endWrite();
@@ -324,12 +347,17 @@ public final class KeyTransaction implements KeyState {
   }
 
   private void removeExpiredKey() {
-    expiryListener.run();
+    if (!isKeyCold) {
+      expiryListener.run();
+    } else if (schema.getLayout().isExpiryLogged()) {
+      return; // The listener needs the key's state.
+    }
     for (PendingMap map : maps) {
       map.clearEntries();
     }
     group.getLock().beginWrite();
     writeState(false);
+    isKeyCold = false;
     group.getLock().endWrite();
     if (schema.getLayout().isExpiryLogged()) {
       watches.reportChange(key);
@@ -457,13 +485,20 @@ public final class KeyTransaction implements KeyState {
     return element == null || element.length == 0 ? 0 : (long) mapKey.length + element.length;
   }
 
-  private PendingCell getCell(int slot) {
+  private void checkAccess() {
     accessCheck.run();
+    if (isKeyCold) {
+      throw new ColdKeyException(getKey());
+    }
+  }
+
+  private PendingCell getCell(int slot) {
+    checkAccess();
     return cellsBySlot[slot];
   }
 
   private PendingMap getMap(int slot) {
-    accessCheck.run();
+    checkAccess();
     return maps[schema.getFieldIndex(slot)];
   }
 }

@@ -69,6 +69,7 @@ public final class KeyedStore implements AutoCloseable {
   private final FiringPrefetcher firingPrefetcher;
   private final Maintenance maintenance;
   private final DroppedStatePurge purge;
+  private final ColdKeys coldKeys;
   private final Prefetcher prefetcher;
   private final EntryKey timerKey;
   private final EntryKey timerOwnerKey;
@@ -124,12 +125,14 @@ public final class KeyedStore implements AutoCloseable {
     clock = contents.clock;
     watches = contents.watches;
     tracker = new ChangeTracker(schema, undoLog, snapshotter);
+    coldKeys = new ColdKeys(schema, contents, tracker, this::applyTimerWrites);
     purge = new DroppedStatePurge(schema, directory, tracker);
     heldEntries = new HeldEntries(schema, directory, tracker, watches);
     timerWriter = new TimerWriter(schema, tracker, timerIndex, heldEntries);
     firingPrefetcher = new FiringPrefetcher(schema, directory, timerIndex, tracker);
     transaction =
-        new KeyTransaction(schema, tracker, clock, timerWriter, limits, watches, () -> {});
+        new KeyTransaction(
+            schema, tracker, clock, timerWriter, limits, watches, coldKeys, () -> {});
     maintenance = new Maintenance(schema, directory, clock, this::getTransaction);
     prefetcher = new Prefetcher(schema);
     timerKey = new EntryKey(schema);
@@ -169,8 +172,13 @@ public final class KeyedStore implements AutoCloseable {
     timerWriter = new TimerWriter(schema, tracker, timerIndex, heldEntries);
     timerWriter.adoptCommittedWrites(previous);
     transaction =
-        new KeyTransaction(schema, tracker, clock, timerWriter, limits, watches, accessCheck);
+        new KeyTransaction(
+            schema, tracker, clock, timerWriter, limits, watches, coldKeys, accessCheck);
     return transaction;
+  }
+
+  public ColdKeys getColdKeys() {
+    return coldKeys;
   }
 
   /** Returns the held keys, and discards the open transaction's timer writes. */
@@ -294,6 +302,7 @@ public final class KeyedStore implements AutoCloseable {
         Math.max(minUndoLimitBytes, maintenance.getStateBytes() / STATE_BYTES_PER_HISTORY_BYTE));
     watches.runMaintenance(nowMillis);
     purge.runStep(nowMillis);
+    coldKeys.runMaintenance(nowMillis);
     pageMaintenance.runStep(nowMillis, maintenance.getStateBytes());
     return continueSnapshot(SNAPSHOT_STEP_BYTES) || maintenance.runStep(nowMillis);
   }
@@ -355,6 +364,7 @@ public final class KeyedStore implements AutoCloseable {
    */
   public boolean rollBack(long checkpointId, long durableCheckpointId) {
     timerWriter.applyWrites();
+    coldKeys.discardBuilds();
     snapshotter.discardSnapshotAfter(checkpointId);
     finishSnapshot();
     for (KeyGroup group : listAllGroups()) {
@@ -379,6 +389,7 @@ public final class KeyedStore implements AutoCloseable {
     clock.setMaxExpiredTimestamp(Long.MIN_VALUE);
     directory.listGroups().forEach(group -> group.setMaxExpiredTimestamp(Long.MAX_VALUE));
     directory.listGroups().forEach(purge::scheduleKeyGroup);
+    directory.listGroups().forEach(coldKeys::recordKeyGroup);
     maintenance.resetAfterRollback();
     watches.recordRollback();
     pageMaintenance.delayAfterRollback();
@@ -416,6 +427,7 @@ public final class KeyedStore implements AutoCloseable {
     rolledBackKeys.addKeyGroup(group.getId());
     directory.addGroup(group);
     purge.scheduleKeyGroup(group);
+    coldKeys.recordKeyGroup(group);
     watches.recordAdoption(group.getId());
   }
 
@@ -448,6 +460,7 @@ public final class KeyedStore implements AutoCloseable {
    */
   public void retireKeyGroup(int keyGroup, long barrierCheckpointId) {
     KeyGroup group = directory.getGroup(keyGroup);
+    coldKeys.discardBuilds(keyGroup);
     retired.addGroup(group);
     directory.removeGroup(group);
     snapshotter.retireKeyGroup(group, barrierCheckpointId);
@@ -534,6 +547,7 @@ public final class KeyedStore implements AutoCloseable {
           "The store is already taken over, or the next layout does not extend its own");
     }
     timerWriter.applyWrites();
+    coldKeys.discardBuilds();
     isTakenOver = true;
     return contents;
   }
@@ -541,6 +555,10 @@ public final class KeyedStore implements AutoCloseable {
   private @Nullable KeyGroup findReadableGroup(int keyGroup) {
     KeyGroup group = directory.findGroup(keyGroup);
     return group != null ? group : retired.findGroup(keyGroup);
+  }
+
+  private void applyTimerWrites() {
+    timerWriter.applyWrites();
   }
 
   private void startInterval(long checkpointId) {
@@ -556,6 +574,7 @@ public final class KeyedStore implements AutoCloseable {
   }
 
   private void freeGroup(KeyGroup group) {
+    coldKeys.discardBuilds(group.getId());
     snapshotter.removeKeyGroup(group);
     directory.removeGroup(group);
     retired.removeGroup(group);

@@ -162,7 +162,7 @@ final class Maintenance {
             return;
           }
           expiredKey.loadFromEntry(entry);
-          if (group.getSchema().getShape(Entry.ROOT).isNarrow(entry)) {
+          if (group.getSchema().getShape(Entry.ROOT).isNarrow(entry) && !Entry.isStub(entry)) {
             narrowKeys.add(Arrays.copyOf(expiredKey.getArray(), expiredKey.getLength()));
           } else {
             removeExpiredKey(group);

@@ -1,5 +1,7 @@
 package io.keyflow.state.store;
 
+import io.keyflow.state.cold.ColdAddress;
+import io.keyflow.state.cold.ColdRecord;
 import io.keyflow.state.memory.Memory;
 import io.keyflow.state.table.Entry;
 import io.keyflow.state.table.EntryKey;
@@ -10,7 +12,9 @@ import io.keyflow.state.table.TableSchema;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Locates one key and runs copying code under its key group's sequence lock, with retries (K1).
+ * Locates one key and runs copying code under its key group's sequence lock, with retries (K1). If
+ * the key is cold and its record is present, the code sees the record's entries in a private key
+ * group.
  *
  * <p>Thread ownership: one reader thread.
  */
@@ -48,7 +52,17 @@ final class ReadSection {
   private final ExpiryClock clock;
   private final EntryKey key;
   private final EntryKey headerKey;
+  private final ColdRecordDecoder decoder;
+
+  /** Has the entries of {@code coldRecord} from its first use until {@link #finishRead}. */
+  private final KeyGroup recordGroup;
+
   private KeyGroup group;
+  private @Nullable ColdRecord coldRecord;
+  private long recordEntry = Memory.NULL;
+
+  /** The record that the key needs, if that is not {@code coldRecord}. */
+  private @Nullable ColdAddress coldAddress;
 
   /** The key group and stamp at which {@code entry} was located, or null for a new key. */
   private @Nullable KeyGroup locatedGroup;
@@ -75,6 +89,8 @@ final class ReadSection {
     this.key = new EntryKey(schema);
     this.headerKey = new EntryKey(schema);
     this.group = new KeyGroup(0, schema);
+    this.recordGroup = new KeyGroup(0, schema);
+    this.decoder = new ColdRecordDecoder(schema);
   }
 
   void selectKey(int keyGroup, byte[] array, int offset, int length) {
@@ -177,15 +193,37 @@ final class ReadSection {
     }
   }
 
+  /** Must follow each read. */
+  void finishRead() {
+    resumeWriter();
+    if (recordEntry != Memory.NULL) {
+      recordEntry = Memory.NULL;
+      recordGroup.clear();
+    }
+  }
+
+  void setColdRecord(@Nullable ColdRecord record) {
+    coldRecord = record;
+  }
+
+  /** Returns null unless the key is cold, and its record is missing. */
+  @Nullable ColdAddress getColdAddress() {
+    return coldAddress;
+  }
+
   EntryKey getKey() {
     return key;
   }
 
+  /** Returns the key group that has {@link #getEntry} and its map entries. */
   KeyGroup getGroup() {
-    return group;
+    return recordEntry != Memory.NULL && entry == recordEntry ? recordGroup : group;
   }
 
-  /** Returns the root entry, or the null address if the key is absent or has expired. */
+  /**
+   * Returns the root entry, or the null address if the key is absent, has expired or needs its
+   * record.
+   */
   long getEntry() {
     return entry;
   }
@@ -228,6 +266,7 @@ final class ReadSection {
   private void locateKey() {
     heldHeaderEntry = group.findHeldHeader(key, headerKey);
     entry = group.findEntry(key);
+    coldAddress = null;
     if (entry == Memory.NULL) {
       version = group.getVersionFloor();
     } else if (clock.isHidden(group, Entry.getTimestamp(entry))) {
@@ -237,8 +276,30 @@ final class ReadSection {
     } else {
       version = Entry.getVersion(entry);
       timestamp = Entry.getTimestamp(entry);
-      if (schema.hasOnlyDroppedStates(entry)) {
+      if (Entry.isStub(entry)) {
+        locateColdKey();
+      } else if (schema.hasOnlyDroppedStates(entry)) {
         entry = Memory.NULL;
+      }
+    }
+  }
+
+  private void locateColdKey() {
+    ColdAddress address = group.findColdAddress(entry);
+    entry = Memory.NULL;
+    if (!group.getLock().isReadValid(stamp)) {
+      throw new ReadConflictException();
+    }
+    ColdRecord record = coldRecord;
+    if (record == null || !record.getAddress().equals(address)) {
+      coldAddress = address;
+    } else if (recordEntry != Memory.NULL) {
+      entry = recordEntry;
+    } else if (schema.equals(group.getSchema())) {
+      decoder.checkRecord(record, key, version);
+      if (decoder.hasState(record)) {
+        recordEntry = decoder.copyRecord(record, timestamp, recordGroup);
+        entry = recordEntry;
       }
     }
   }

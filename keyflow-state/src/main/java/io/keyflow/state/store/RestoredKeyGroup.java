@@ -1,11 +1,13 @@
 package io.keyflow.state.store;
 
 import io.keyflow.state.DetachedKeyGroup;
+import io.keyflow.state.cold.SegmentUsage;
 import io.keyflow.state.log.BlockLoader;
 import io.keyflow.state.log.ChainSummary;
 import io.keyflow.state.log.CopyDeltas;
 import io.keyflow.state.table.KeyGroup;
 import java.io.InputStream;
+import java.util.List;
 
 /** The {@link DetachedKeyGroup} that a {@link StoreFactory} creates and its stores adopt. */
 final class RestoredKeyGroup implements DetachedKeyGroup {
@@ -39,6 +41,11 @@ final class RestoredKeyGroup implements DetachedKeyGroup {
   @Override
   public long getSizeBytes() {
     return ownsGroup ? group.getAllocatedBytes() : 0;
+  }
+
+  @Override
+  public List<SegmentUsage> listSegments() {
+    return ownsGroup ? group.listSegments() : List.of();
   }
 
   @Override

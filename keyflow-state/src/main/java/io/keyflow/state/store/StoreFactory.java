@@ -3,6 +3,7 @@ package io.keyflow.state.store;
 import io.keyflow.state.CopyLoader;
 import io.keyflow.state.DetachedKeyGroup;
 import io.keyflow.state.StateLayout;
+import io.keyflow.state.cold.SegmentUsage;
 import io.keyflow.state.log.BlockLoader;
 import io.keyflow.state.log.DeltaRecorder;
 import io.keyflow.state.table.KeyGroup;
@@ -11,6 +12,7 @@ import java.util.Objects;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.Consumer;
+import java.util.function.Function;
 
 /**
  * Creates the stores of one stage, and the detached key groups that they can adopt. Thread-safe.
@@ -63,14 +65,41 @@ public final class StoreFactory {
     return new LiveCopyLoader(this, new DeltaRecorder());
   }
 
-  /** Passes on a copy of each key, timer and held entry of a detached key group of this factory. */
+  /**
+   * Like {@link #visitContents(DetachedKeyGroup, Function, Consumer, Consumer, Consumer)}, for a
+   * key group without cold keys.
+   */
   public void visitContents(
       DetachedKeyGroup keyGroup,
       Consumer<StoredKey> keyConsumer,
       Consumer<StoredTimer> timerConsumer,
       Consumer<StoredHeldEntry> heldConsumer) {
+    visitContents(
+        keyGroup,
+        segment -> {
+          throw new IllegalArgumentException(
+              "Key group %d needs segment %s".formatted(segment.keyGroup(), segment.id()));
+        },
+        keyConsumer,
+        timerConsumer,
+        heldConsumer);
+  }
+
+  /**
+   * Passes on a copy of each key, timer and held entry of a detached key group of this factory.
+   *
+   * @param segmentReader returns the bytes of a whole segment. It is called once for each
+   * @throws io.keyflow.state.cold.CorruptSegmentException if they are damaged
+   */
+  public void visitContents(
+      DetachedKeyGroup keyGroup,
+      Function<SegmentUsage, byte[]> segmentReader,
+      Consumer<StoredKey> keyConsumer,
+      Consumer<StoredTimer> timerConsumer,
+      Consumer<StoredHeldEntry> heldConsumer) {
     KeyGroup group = RestoredKeyGroup.resolveKeyGroup(keyGroup, this).getGroup();
     KeyGroupContents.visitContents(group, keyConsumer, timerConsumer, heldConsumer);
+    KeyGroupContents.visitColdKeys(group, segmentReader, keyConsumer);
   }
 
   /** Like {@link #visitContents}, but copies no key's state. */

@@ -73,10 +73,14 @@ public final class Cell {
   /**
    * Returns what must be added to a position in a list, modulo 2^32, to get a number that stays the
    * same while older elements are dropped. It is not stored in checkpoints, and takes a new random
-   * value when the list is created, replaced or rolled back.
+   * value when the list is created, replaced or rolled back. A cold list's follows from its record.
    */
   public int getOrigin(long entry) {
     return getField(entry, ORIGIN);
+  }
+
+  public void setOrigin(long entry, int origin) {
+    setField(entry, ORIGIN, origin);
   }
 
   public boolean isDirty(long entry) {

@@ -15,7 +15,8 @@ import io.keyflow.state.memory.Memory;
  * </pre>
  *
  * <p>A later job only appends fields. A root entry that lacks some is <em>narrow</em>: their states
- * are empty, and a write first widens it (J3).
+ * are empty, and a write first widens it (J3). A root entry without any field is the <em>stub</em>
+ * of a cold key; see {@link StubTable}.
  */
 public final class Entry {
   public static final int ROOT = 0;
@@ -52,6 +53,13 @@ public final class Entry {
 
   public static int getKeyLength(long entry) {
     return getKeyDescriptor(entry, getKind(entry)) >>> KIND_BITS;
+  }
+
+  /** Returns whether {@code entry}, which may be the null address, is the stub of a cold key. */
+  public static boolean isStub(long entry) {
+    int descriptor = Memory.getInt(entry, KEY_DESCRIPTOR_OFFSET);
+    return (descriptor & ~(EntryKey.MAX_ROOT_KEY_BYTES << KIND_BITS)) == ROOT
+        && entry != Memory.NULL;
   }
 
   /** Returns the offset of the key, which follows the last field that the entry has. */
@@ -99,7 +107,7 @@ public final class Entry {
     Memory.putInt(entry, HASH_OFFSET, getHash(entry) | flags);
   }
 
-  static int getSize(long entry) {
+  public static int getSize(long entry) {
     return Memory.getInt(entry);
   }
 
@@ -124,6 +132,17 @@ public final class Entry {
     Memory.putInt(entry, HASH_OFFSET, key.getHash());
     Memory.putBytes(
         key.getShape().getKeyAddress(entry), key.getArray(), key.getOffset(), key.getLength());
+  }
+
+  static void writeStubKey(long entry, EntryKey key) {
+    Memory.putInt(entry, KEY_DESCRIPTOR_OFFSET, getKeyDescriptor(key));
+    Memory.putInt(entry, HASH_OFFSET, key.getHash());
+    Memory.putBytes(entry + HEADER_BYTES, key.getArray(), key.getOffset(), key.getLength());
+  }
+
+  /** Gives {@code target} the dirty marks of {@code source}, which has the same key. */
+  static void copyMarks(long source, long target) {
+    Memory.putInt(target, HASH_OFFSET, Memory.getInt(source, HASH_OFFSET));
   }
 
   static boolean hasKey(long entry, EntryKey key) {

@@ -60,9 +60,12 @@ final class EntryAllocation {
     return entry;
   }
 
-  /** Allocates a copy of a narrow root entry with all fields of {@code shape}. */
+  /**
+   * Allocates a copy of a narrow root entry with all fields of {@code shape}. A stub's copy has no
+   * location.
+   */
   static long allocateWideCopy(EntryArena arena, long narrowEntry, EntryShape shape) {
-    int narrowSize = Entry.getSize(narrowEntry);
+    int narrowSize = Entry.getSize(narrowEntry) - (Entry.isStub(narrowEntry) ? Long.BYTES : 0);
     int narrowEnd = Entry.getFieldsEnd(narrowEntry);
     int addedBytes = shape.getKeyOffset() - narrowEnd;
     long entry = arena.allocateEntry(narrowSize + addedBytes);

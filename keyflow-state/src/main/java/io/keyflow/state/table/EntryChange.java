@@ -58,6 +58,10 @@ public final class EntryChange {
     hasVersionAndTimestamp = false;
   }
 
+  public boolean keepsVersionOf(long rootEntry) {
+    return !hasVersionAndTimestamp || version == Entry.getVersion(rootEntry);
+  }
+
   boolean hasVersionAndTimestamp() {
     return hasVersionAndTimestamp;
   }

@@ -107,7 +107,7 @@ public final class EntryKey {
   /** Returns true if the bytes, which came from a block, are a key of their kind in this schema. */
   public boolean isWellFormed() {
     if (kind == Entry.ROOT) {
-      return length <= MAX_ROOT_KEY_BYTES;
+      return length <= MAX_ROOT_KEY_BYTES && !schema.getLayout().slots().isEmpty();
     }
     if (length < CHILD_TRAILER_BYTES) {
       return false;

@@ -3,7 +3,10 @@ package io.keyflow.state.table;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElseGet;
 
+import io.keyflow.state.cold.ColdAddress;
+import io.keyflow.state.cold.SegmentUsage;
 import io.keyflow.state.memory.Memory;
+import java.util.List;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
@@ -11,11 +14,11 @@ import org.jspecify.annotations.Nullable;
  * The entries of one key group, with their index, map links and timer heaps. It logs nothing.
  *
  * <p>Thread ownership: one writer, which opens a section of {@link #getLock} around each set of
- * changes that readers must see together. Readers call {@link #findEntry}, {@link #findHeldHeader}
- * and {@link #getVersionFloor} only. An entry's address is valid until that entry changes or is
- * compacted.
+ * changes that readers must see together. Readers call {@link #findEntry}, {@link #findHeldHeader},
+ * {@link #findColdAddress} and {@link #getVersionFloor} only. An entry's address is valid until
+ * that entry changes or is compacted.
  *
- * <p>Invariant: every map entry has a root entry.
+ * <p>Invariant: every map entry has a root entry, which is not a stub.
  */
 public final class KeyGroup {
   private final int id;
@@ -26,7 +29,7 @@ public final class KeyGroup {
 
   private TableSchema schema;
 
-  /** The arena's live bytes, copied so that an update in place need not load the arena. */
+  /** The arenas' live bytes, copied so that an update in place need not load an arena. */
   private long entryBytes;
 
   private @Nullable HeldIndex heldIndex;
@@ -34,6 +37,7 @@ public final class KeyGroup {
   /** Null until a sorted map has had an entry. */
   private @Nullable SortedIndex sortedIndex;
 
+  private @Nullable StubTable stubs;
   private int keyCount;
   private long versionFloor;
   private long oldestTimestamp = Long.MAX_VALUE;
@@ -81,9 +85,12 @@ public final class KeyGroup {
 
   /**
    * Moves a root entry if it is narrow, so that it has all fields, and returns its address. Like a
-   * compaction, that changes no contents.
+   * compaction, that changes no contents. The entry must not be a stub.
    */
   public long widenEntry(long rootEntry) {
+    if (Entry.isStub(rootEntry)) {
+      throw new IllegalStateException("Cannot write to a cold key of key group " + id);
+    }
     EntryShape shape = schema.getShape(Entry.ROOT);
     if (!shape.isNarrow(rootEntry)) {
       return rootEntry;
@@ -118,6 +125,59 @@ public final class KeyGroup {
     return entry;
   }
 
+  /**
+   * Makes a key cold, or moves its record, and returns the stub's address.
+   *
+   * @param oldEntry the key's root entry, which must have no map entries, or the null address
+   */
+  public long putStub(long oldEntry, EntryKey key, Stub stub) {
+    if (oldEntry != Memory.NULL && hasMapEntries(oldEntry)) {
+      throw new IllegalStateException("Cannot replace a key that still has map entries by a stub");
+    }
+    oldestTimestamp = Math.min(oldestTimestamp, stub.timestamp());
+    StubTable table = stubs == null ? new StubTable(id) : stubs;
+    if (Entry.isStub(oldEntry)) {
+      table.updateStub(oldEntry, stub);
+      return oldEntry;
+    }
+    long entry = table.addStub(key, stub);
+    stubs = table;
+    if (oldEntry == Memory.NULL) {
+      reserveEntries(1);
+      index.insertEntry(key.getHash(), entry);
+      keyCount++;
+      updateEntryBytes();
+    } else {
+      Entry.copyMarks(oldEntry, entry);
+      replaceEntry(oldEntry, entry);
+    }
+    return entry;
+  }
+
+  /** Replaces a stub by a root entry with its version and timestamp, and without elements. */
+  public long clearStub(long stubEntry) {
+    long entry = EntryAllocation.allocateWideCopy(arena, stubEntry, schema.getShape(Entry.ROOT));
+    index.replaceEntry(stubEntry, entry);
+    freeStub(stubEntry);
+    return entry;
+  }
+
+  /** Returns null if the key group has had no cold key since its stubs were last compacted. */
+  public @Nullable StubTable getStubs() {
+    return stubs;
+  }
+
+  /** Returns null unless {@code entry}, which may be the null address, is a stub. */
+  public @Nullable ColdAddress findColdAddress(long entry) {
+    StubTable table = stubs;
+    return table != null && Entry.isStub(entry) ? table.findAddress(entry) : null;
+  }
+
+  /** Returns the segments that stubs refer to, oldest first. */
+  public List<SegmentUsage> listSegments() {
+    return stubs == null ? List.of() : stubs.listSegments();
+  }
+
   /** Removes the entry of {@code key}. A root entry must have no map entries. */
   public void removeEntry(long entry, EntryKey key) {
     switch (key.getKind()) {
@@ -132,8 +192,12 @@ public final class KeyGroup {
       default -> timerHeaps[key.getNamespace()].removeEntry(entry);
     }
     index.removeEntry(entry);
-    freeEntry(entry);
-    arena.allowReuse(entry);
+    if (stubs != null && Entry.isStub(entry)) {
+      freeStub(entry);
+    } else {
+      freeEntry(entry);
+      arena.allowReuse(entry);
+    }
   }
 
   /** Grows the index for {@code count} more entries, without excluding readers meanwhile. */
@@ -148,13 +212,16 @@ public final class KeyGroup {
 
   /** Returns the size of the freed entries that compaction has not reclaimed yet. */
   public long getGarbageBytes() {
-    return arena.getFreedBytes();
+    return arena.getFreedBytes() + (stubs == null ? 0 : stubs.getArena().getFreedBytes());
   }
 
   /** Reclaims the oldest chunk of a key group that has garbage, and returns the chunk's size. */
   public long compactOldestChunk() {
     lock.beginWrite();
-    long chunkBytes = arena.evacuateOldestChunk(this::moveEntry);
+    long chunkBytes = selectSparsestArena().evacuateOldestChunk(this::moveEntry);
+    if (stubs != null && stubs.getArena().getAllocatedBytes() == 0) {
+      stubs = null;
+    }
     lock.endWrite();
     index.shrinkIfSparse(lock);
     return chunkBytes;
@@ -173,12 +240,23 @@ public final class KeyGroup {
       sortedIndex.relocateTrees(relocationLimit);
     }
     long copiedBytes = arena.relocateChunks(relocationLimit, this::redirectReferences);
+    if (stubs != null) {
+      copiedBytes += stubs.getArena().relocateChunks(relocationLimit, this::redirectReferences);
+    }
     lock.endWrite();
     return copiedBytes;
   }
 
   /** Visits all entries in allocation order. The consumer may remove entries, but not add any. */
   public void forEachEntry(LongConsumer consumer) {
+    forEachHotEntry(consumer);
+    if (stubs != null) {
+      stubs.getArena().forEachEntry(consumer);
+    }
+  }
+
+  /** Like {@link #forEachEntry}, without the stubs. */
+  public void forEachHotEntry(LongConsumer consumer) {
     arena.forEachEntry(consumer);
   }
 
@@ -342,6 +420,11 @@ public final class KeyGroup {
     return entryBytes;
   }
 
+  /** Returns the part of {@link #getEntryBytes} that is not stubs. */
+  public long getHotBytes() {
+    return arena.getLiveBytes();
+  }
+
   public long getIndexBytes() {
     return index.getSizeBytes()
         + timerHeaps[0].getSizeBytes()
@@ -350,7 +433,8 @@ public final class KeyGroup {
   }
 
   public long getAllocatedBytes() {
-    return arena.getAllocatedBytes() + getIndexBytes();
+    long stubBytes = stubs == null ? 0 : stubs.getArena().getAllocatedBytes();
+    return arena.getAllocatedBytes() + stubBytes + getIndexBytes();
   }
 
   /** Removes everything and frees all memory. */
@@ -360,6 +444,10 @@ public final class KeyGroup {
     }
     index.clear();
     arena.clear();
+    if (stubs != null) {
+      stubs.getArena().clear();
+      stubs = null;
+    }
     for (TimerHeap heap : timerHeaps) {
       heap.clear();
     }
@@ -398,7 +486,7 @@ public final class KeyGroup {
       default -> timerHeaps[key.getNamespace()].addEntry(key.getTimerTimestamp(), entry);
     }
     index.insertEntry(key.getHash(), entry);
-    entryBytes = arena.getLiveBytes();
+    updateEntryBytes();
     return entry;
   }
 
@@ -432,7 +520,7 @@ public final class KeyGroup {
 
   private void moveEntry(long oldEntry) {
     int size = Entry.getSize(oldEntry);
-    long entry = arena.allocateEntry(size);
+    long entry = getArena(oldEntry).allocateEntry(size);
     Memory.copyBytes(oldEntry, entry, size);
     replaceEntry(oldEntry, entry);
   }
@@ -447,8 +535,34 @@ public final class KeyGroup {
   }
 
   private void freeEntry(long entry) {
-    arena.freeEntry(entry);
-    entryBytes = arena.getLiveBytes();
+    getArena(entry).freeEntry(entry);
+    updateEntryBytes();
+  }
+
+  private void freeStub(long stubEntry) {
+    StubTable table = requireNonNull(stubs);
+    table.removeStub(stubEntry);
+    freeEntry(stubEntry);
+    table.getArena().allowReuse(stubEntry);
+  }
+
+  private void updateEntryBytes() {
+    entryBytes = arena.getLiveBytes() + (stubs == null ? 0 : stubs.getStubBytes());
+  }
+
+  private EntryArena getArena(long entry) {
+    return stubs != null && Entry.isStub(entry) ? stubs.getArena() : arena;
+  }
+
+  /** Returns the arena in which compaction copies the least for each reclaimed byte. */
+  private EntryArena selectSparsestArena() {
+    return stubs != null && getGarbageShare(stubs.getArena()) > getGarbageShare(arena)
+        ? stubs.getArena()
+        : arena;
+  }
+
+  private static double getGarbageShare(EntryArena arena) {
+    return (double) arena.getFreedBytes() / (1 + arena.getFreedBytes() + arena.getLiveBytes());
   }
 
   private void redirectReferences(long oldEntry, long entry) {

@@ -176,7 +176,8 @@ public final class Prefetcher {
   /** The null address, of a key that does not exist, reads as an empty root entry. */
   private void loadHeaders(KeyGroup sample, int count) {
     boolean hasSmallEntries =
-        sample.getEntryBytes() < (long) sample.getEntryCount() * SMALL_ENTRY_BYTES;
+        sample.getEntryBytes() < (long) sample.getEntryCount() * SMALL_ENTRY_BYTES
+            && sample.getStubs() == null;
     loadLines(entries, count, hasSmallEntries ? 2 : MAX_ENTRY_LINES);
   }
 

@@ -16,7 +16,7 @@ final class TimerHeap {
   private static final long NODE_BYTES = 16;
 
   /** Each level of a sift misses the cache, in the heap and in the moved node's entry. */
-  private static final int ARITY = 8;
+  static final int ARITY = 8;
 
   private static final int MIN_CAPACITY = 4;
   private static final int INDEX_OFFSET = Entry.FIRST_WORD_OFFSET;
@@ -160,11 +160,11 @@ final class TimerHeap {
     return nodes + Math.max(0, Math.min(index, size - 1)) * NODE_BYTES;
   }
 
-  private long getTimestamp(int index) {
+  long getTimestamp(int index) {
     return Memory.getLong(nodes + index * NODE_BYTES);
   }
 
-  private long getEntry(int index) {
+  long getEntry(int index) {
     return Memory.getLong(nodes + index * NODE_BYTES + Long.BYTES);
   }
 

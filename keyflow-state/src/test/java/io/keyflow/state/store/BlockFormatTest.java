@@ -96,10 +96,10 @@ class BlockFormatTest {
   @Test
   void namesTheCauseOfARejection() {
     byte[] newerVersion = BASE.clone();
-    newerVersion[0] = 4;
+    newerVersion[0] = 5;
 
     assertRejected(301, BASE, "belongs to key group 300");
-    assertRejected(300, newerVersion, "format version is 4, expected 1 to 3");
+    assertRejected(300, newerVersion, "format version is 5, expected 1 to 4");
     assertRejected(300, DELTA, "lacks the 1 elements");
     for (int length = 0; length < BASE.length; length++) {
       assertRejected(300, Arrays.copyOf(BASE, length), "key group 300 from checkpoint 1");

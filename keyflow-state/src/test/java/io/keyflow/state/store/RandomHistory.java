@@ -8,6 +8,8 @@ import io.keyflow.state.CopyLoader;
 import io.keyflow.state.DetachedKeyGroup;
 import io.keyflow.state.SnapshotMode;
 import io.keyflow.state.SnapshotRequest;
+import io.keyflow.state.cold.SegmentId;
+import io.keyflow.state.cold.SegmentUsage;
 import io.keyflow.state.store.TestStore.Block;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -23,8 +25,11 @@ import org.jspecify.annotations.Nullable;
 final class RandomHistory implements AutoCloseable {
   private static final long NONE = -1;
 
-  /** The expected state at a barrier, with the version floor of each key group. */
-  private record Barrier(StateModel model, List<Long> versionFloors) {}
+  /**
+   * The expected state at a barrier, with the version floor of each key group and the segments that
+   * the stores list.
+   */
+  private record Barrier(StateModel model, List<Long> versionFloors, List<SegmentId> segments) {}
 
   /** A key group that a store has had since one checkpoint, and up to another if it is retired. */
   private record Holding(TestStore store, int keyGroup, long firstId, long lastId) {}
@@ -39,6 +44,10 @@ final class RandomHistory implements AutoCloseable {
   private final RandomEvents events;
   private final List<Holding> holdings = new ArrayList<>();
   private final BackupLog backup = new BackupLog();
+  private final TestSegments segments = new TestSegments();
+
+  /** Null if all keys stay hot. */
+  private final @Nullable RandomSegmentBuilds builds;
 
   /** From the durable checkpoint on. */
   private final TreeMap<Long, Barrier> barriers = new TreeMap<>();
@@ -62,7 +71,8 @@ final class RandomHistory implements AutoCloseable {
   private long pendingCheckpointId = NONE;
   private boolean isHandoffPending;
 
-  RandomHistory(Random random) {
+  RandomHistory(Random random, boolean hasColdKeys) {
+    builds = hasColdKeys ? new RandomSegmentBuilds(random, segments) : null;
     this.random = random;
     keyGroupCount = 1 + random.nextInt(random.nextInt(4) == 0 ? 80 : 4);
     hasLogLimit = random.nextInt(3) == 0;
@@ -72,6 +82,7 @@ final class RandomHistory implements AutoCloseable {
         List.of(
             new TestStore(TestStore.LAYOUT, keyGroupCount, limitBytes),
             new TestStore(TestStore.LAYOUT, keyGroupCount, limitBytes));
+    stores.forEach(test -> test.segments = segments);
     owners = new TestStore[keyGroupCount];
     for (int keyGroup = 0; keyGroup < keyGroupCount; keyGroup++) {
       owners[keyGroup] = selectStore();
@@ -84,6 +95,7 @@ final class RandomHistory implements AutoCloseable {
   }
 
   void runStep() {
+    continueBuilds(1);
     switch (random.nextInt(hasCheckpointLog ? 29 : 22)) {
       case 0, 1, 2, 3 -> passBarrier(SnapshotMode.NONE, false);
       case 22, 23, 24 -> {
@@ -134,7 +146,16 @@ final class RandomHistory implements AutoCloseable {
       if (interleavesSnapshotSteps && random.nextInt(30) == 0) {
         selectStore().store.continueSnapshot(1);
       }
+      continueBuilds(10);
       events.applyEvent();
+    }
+  }
+
+  /** Runs a step of an offload or a compaction in one of {@code interval} calls. */
+  private void continueBuilds(int interval) {
+    if (builds != null && random.nextInt(interval) == 0) {
+      int keyGroup = random.nextInt(keyGroupCount);
+      builds.runStep(owners[keyGroup].store, keyGroup, lastCheckpointId);
     }
   }
 
@@ -194,7 +215,13 @@ final class RandomHistory implements AutoCloseable {
   }
 
   private void recordBarrier() {
-    barriers.put(lastCheckpointId, new Barrier(events.copyModel(), listVersionFloors()));
+    List<SegmentId> listedSegments =
+        stores.stream()
+            .flatMap(test -> test.store.getColdKeys().listSegments().stream())
+            .map(SegmentUsage::id)
+            .toList();
+    barriers.put(
+        lastCheckpointId, new Barrier(events.copyModel(), listVersionFloors(), listedSegments));
   }
 
   /** A store that is not told learns of it from the next uploaded barrier or rollback. */
@@ -216,6 +243,9 @@ final class RandomHistory implements AutoCloseable {
       compactedBlocks = new ArrayList<>(durableBlocks);
     }
     barriers.headMap(pendingCheckpointId).clear();
+    List<SegmentId> retained = barriers.firstEntry().getValue().segments;
+    segments.deleteSegments(
+        id -> id.checkpointId() < barriers.firstKey() && !retained.contains(id));
     for (TestStore test : stores) {
       if (random.nextBoolean()) {
         test.store.completeCheckpoint(pendingCheckpointId);
@@ -376,7 +406,7 @@ final class RandomHistory implements AutoCloseable {
   /** Closes {@code group}. */
   private void verifyKeyGroup(StoreFactory factory, DetachedKeyGroup group, StateModel expected) {
     try (group) {
-      assertThat(StateModel.readKeyGroup(factory, group, expected.sourceTime()))
+      assertThat(StateModel.readKeyGroup(factory, group, segments, expected.sourceTime()))
           .isEqualTo(
               expected.filterKeys(
                   key -> stores.getFirst().getKeyGroup(key) == group.getKeyGroup()));

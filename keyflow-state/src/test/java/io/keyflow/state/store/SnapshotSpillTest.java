@@ -56,7 +56,7 @@ class SnapshotSpillTest {
     long allocatedBytes = StateMemory.getAllocatedBytes();
 
     for (int seed = 0; seed < 30; seed++) {
-      try (var history = new RandomHistory(new Random(seed))) {
+      try (var history = new RandomHistory(new Random(seed), false)) {
         for (int step = 0; step < 150; step++) {
           history.runStep();
         }

@@ -29,11 +29,13 @@ record StateModel(Map<String, VersionedKey> keys, Set<StoredTimer> timers, long 
     return copy;
   }
 
-  static StateModel readKeyGroup(StoreFactory factory, DetachedKeyGroup group, long sourceTime) {
+  static StateModel readKeyGroup(
+      StoreFactory factory, DetachedKeyGroup group, TestSegments segments, long sourceTime) {
     var keys = new TreeMap<String, VersionedKey>();
     var timers = new HashSet<StoredTimer>();
     factory.visitContents(
         group,
+        segments::readSegment,
         key ->
             keys.put(
                 key.key(),

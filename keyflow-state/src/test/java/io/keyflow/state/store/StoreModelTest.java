@@ -15,8 +15,18 @@ import net.jqwik.api.Property;
 class StoreModelTest {
   @Property(tries = 300)
   void matchesModelAndFreesAllMemory(@ForAll long seed) {
+    runHistory(seed, false);
+  }
+
+  /** Adds offloads, loads, compactions and the deletion of unlisted segments (K4, K10, K13). */
+  @Property(tries = 300)
+  void matchesModelWithColdKeys(@ForAll long seed) {
+    runHistory(seed, true);
+  }
+
+  private static void runHistory(long seed, boolean hasColdKeys) {
     long allocatedBytes = Allocator.INSTANCE.getAllocatedBytes();
-    try (var history = new RandomHistory(new Random(seed))) {
+    try (var history = new RandomHistory(new Random(seed), hasColdKeys)) {
       for (int step = 0; step < 150; step++) {
         history.runStep();
       }

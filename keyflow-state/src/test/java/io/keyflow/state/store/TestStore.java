@@ -11,6 +11,7 @@ import io.keyflow.state.SnapshotMode;
 import io.keyflow.state.SnapshotRequest;
 import io.keyflow.state.StateLayout;
 import io.keyflow.state.StateSnapshot;
+import io.keyflow.state.cold.ColdAddress;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
@@ -18,6 +19,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 
 /** A store of strings with one state of each kind, and the block chains of its checkpoints. */
 final class TestStore implements AutoCloseable {
@@ -43,6 +45,7 @@ final class TestStore implements AutoCloseable {
   StoreFactory factory;
   private final Map<String, Long> probeHints = new HashMap<>();
   KeyedStore store;
+  TestSegments segments = new TestSegments();
   final int keyGroupCount;
   private final List<Block> completedBlocks = new ArrayList<>();
   private List<Block> pendingBlocks = List.of();
@@ -73,7 +76,29 @@ final class TestStore implements AutoCloseable {
     return Math.floorMod(key.hashCode(), keyGroupCount);
   }
 
+  /** Loads the key if it is cold. */
   KeyTransaction beginTransaction(String key) {
+    byte[] bytes = key.getBytes(UTF_8);
+    ColdAddress predicted =
+        store
+            .getColdKeys()
+            .findColdKey(
+                getKeyGroup(key),
+                bytes,
+                0,
+                bytes.length,
+                store.computeKeyHash(bytes, 0, bytes.length));
+    ColdAddress address = beginWithoutLoad(key).getColdAddress();
+    assertThat(address).isEqualTo(predicted);
+    if (address == null) {
+      return store.getTransaction();
+    }
+    assertThat(store.getColdKeys().hasColdKeys()).isTrue();
+    assertThat(store.getColdKeys().loadKey(segments.readRecord(address))).isTrue();
+    return beginWithoutLoad(key);
+  }
+
+  KeyTransaction beginWithoutLoad(String key) {
     byte[] bytes = key.getBytes(UTF_8);
     int keyHash = store.computeKeyHash(bytes, 0, bytes.length);
     // A batch applies several events after one prefetch, so use the hint from the key's last event.
@@ -97,7 +122,25 @@ final class TestStore implements AutoCloseable {
 
   KeyReader.Result readKey(KeyReader reader, String key, Runnable function) {
     byte[] bytes = key.getBytes(UTF_8);
-    return reader.readKey(getKeyGroup(key), bytes, 0, bytes.length, function);
+    return runRead(
+        reader, () -> reader.readKey(getKeyGroup(key), bytes, 0, bytes.length, function));
+  }
+
+  /** Repeats {@code read} with the key's record if it finds the key cold. */
+  KeyReader.Result runRead(KeyReader reader, Supplier<KeyReader.Result> read) {
+    KeyReader.Result result = read.get();
+    while (result == KeyReader.Result.COLD) {
+      reader.setColdRecord(segments.readRecord(reader.getColdAddress()));
+      result = read.get();
+      reader.setColdRecord(null);
+    }
+    return result;
+  }
+
+  void offloadAllKeys() {
+    for (int keyGroup = 0; keyGroup < keyGroupCount; keyGroup++) {
+      segments.offloadKeys(store, keyGroup, Long.MAX_VALUE);
+    }
   }
 
   /** Starts a snapshot, which aborts the previous one unless that was completed. */

@@ -1,0 +1,295 @@
+package io.keyflow.state.store;
+
+import static java.util.Objects.requireNonNull;
+
+import io.keyflow.state.cold.ColdAddress;
+import io.keyflow.state.cold.ColdRecord;
+import io.keyflow.state.cold.ColdStatistics;
+import io.keyflow.state.cold.CorruptSegmentException;
+import io.keyflow.state.cold.SegmentId;
+import io.keyflow.state.cold.SegmentUsage;
+import io.keyflow.state.log.ChangeTracker;
+import io.keyflow.state.memory.Memory;
+import io.keyflow.state.table.Entry;
+import io.keyflow.state.table.EntryChange;
+import io.keyflow.state.table.EntryKey;
+import io.keyflow.state.table.KeyGroup;
+import io.keyflow.state.table.StubTable;
+import io.keyflow.state.table.TableSchema;
+import io.keyflow.state.table.TimerScan;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Moves the keys of one store between memory and segments. Callers perform all I/O.
+ *
+ * <p>Invariants: a load, an offload and a compaction are logged changes that keep each key's
+ * contents, version and timestamp (K13). A {@link SegmentBuild} is discarded before its key group
+ * is rolled back or leaves the store, and learns of hidden writes. So for the other keys, an equal
+ * version implies equal contents.
+ *
+ * <p>Thread ownership: the store's writer, outside of transactions.
+ */
+public final class ColdKeys {
+  /** The result of {@link #selectOffloadKeyGroup} if there is nothing to offload. */
+  public static final int NO_KEY_GROUP = -1;
+
+  /** After this time, a key group's entries that had to stay hot are examined again. */
+  private static final long RESCAN_INTERVAL_MILLIS = 10_000;
+
+  private final TableSchema schema;
+  private final StoreContents contents;
+  private final KeyGroupDirectory directory;
+  private final ChangeTracker tracker;
+  private final Runnable timerWrites;
+  private final EntryKey key;
+  private final EntryKey childKey;
+  private final ColdRecordDecoder decoder;
+  private final List<SegmentBuild> builds = new ArrayList<>();
+  private final Map<Integer, Long> pinnedBytesByKeyGroup = new HashMap<>();
+  private long lastRescanMillis;
+  private boolean hasColdKeys;
+
+  /** {@code timerWrites} applies the timer writes that committed transactions have queued. */
+  ColdKeys(
+      TableSchema schema, StoreContents contents, ChangeTracker tracker, Runnable timerWrites) {
+    this.schema = schema;
+    this.contents = contents;
+    this.tracker = tracker;
+    this.timerWrites = timerWrites;
+    directory = contents.directory;
+    key = new EntryKey(schema);
+    childKey = new EntryKey(schema);
+    decoder = new ColdRecordDecoder(schema);
+    directory.listGroups().forEach(this::recordKeyGroup);
+  }
+
+  /** Returns false only if no key is cold. It takes constant time. */
+  public boolean hasColdKeys() {
+    return hasColdKeys;
+  }
+
+  /**
+   * Returns the record that a transaction on this key would need now, or null if it needs none.
+   * {@link KeyTransaction#getColdAddress} has the final answer.
+   */
+  public @Nullable ColdAddress findColdKey(
+      int keyGroup, byte[] array, int offset, int length, int keyHash) {
+    KeyGroup group = directory.findGroup(keyGroup);
+    if (group == null || group.getStubs() == null) {
+      return null;
+    }
+    key.wrapHashedBytes(Entry.ROOT, array, offset, length, keyHash);
+    return findColdKey(group, key);
+  }
+
+  /**
+   * Returns the distinct records that the next timers up to {@code maxTimestamp} need, earliest
+   * first. It examines at most {@code maxTimerCount} timers.
+   */
+  public List<ColdAddress> listColdTimerKeys(int domain, long maxTimestamp, int maxTimerCount) {
+    timerWrites.run();
+    var scan = new TimerScan(domain, maxTimestamp);
+    for (KeyGroup group : directory.listGroups()) {
+      if (group.getStubs() != null) {
+        scan.addKeyGroup(group);
+      }
+    }
+    var addresses = new LinkedHashSet<ColdAddress>();
+    for (int count = 0; count < maxTimerCount && scan.hasNextTimer(); count++) {
+      KeyGroup group = scan.getNextKeyGroup();
+      childKey.loadFromEntry(scan.takeNextTimer());
+      ColdAddress address = findColdKey(group, childKey.getRootKey());
+      if (address != null) {
+        addresses.add(address);
+      }
+    }
+    return List.copyOf(addresses);
+  }
+
+  /**
+   * Makes the record's key hot. Returns false, and changes nothing, unless the key's stub has the
+   * record's address.
+   *
+   * @throws CorruptSegmentException if the record does not fit the stub; nothing changes
+   */
+  public boolean loadKey(ColdRecord record) {
+    KeyGroup group = directory.findGroup(record.getAddress().keyGroup());
+    if (group == null) {
+      return false;
+    }
+    key.wrapBytes(Entry.ROOT, record.getKey(), 0, record.getKey().length);
+    long entry = group.findEntry(key);
+    if (!record.getAddress().equals(group.findColdAddress(entry))) {
+      return false;
+    }
+    decoder.checkRecord(record, key, Entry.getVersion(entry));
+    EntryChange change = decoder.decodeRoot(record, Entry.getTimestamp(entry));
+    group.getLock().beginWrite();
+    if (decoder.hasState(record)) {
+      decoder.setListOrigins(record, tracker.replaceStub(group, entry, change));
+      decoder.decodeMapEntries(
+          record,
+          mapChange -> tracker.updateEntry(group, group.findEntry(mapChange.getKey()), mapChange));
+    } else {
+      tracker.deleteEntry(group, entry, change);
+    }
+    group.getLock().endWrite();
+    Compaction.compactAfterWrite(group);
+    return true;
+  }
+
+  /**
+   * Returns the key group that has the most memory to offload and no pending segment, or {@link
+   * #NO_KEY_GROUP}.
+   */
+  public int selectOffloadKeyGroup() {
+    BitSet busyKeyGroups = listBusyKeyGroups();
+    int selectedId = NO_KEY_GROUP;
+    long maxBytes = 0;
+    for (KeyGroup group : directory.listGroups()) {
+      long hotBytes = getHotBytes(group.getId());
+      if (hotBytes > maxBytes && !busyKeyGroups.get(group.getId())) {
+        selectedId = group.getId();
+        maxBytes = hotBytes;
+      }
+    }
+    return selectedId;
+  }
+
+  /**
+   * Estimates the memory of a key group that can be offloaded. It excludes stubs, and the entries
+   * that a recent {@link SegmentBuild#addOldestKeys} had to leave in memory.
+   */
+  public long getHotBytes(int keyGroup) {
+    KeyGroup group = directory.findGroup(keyGroup);
+    return group == null
+        ? 0
+        : Math.max(0, group.getHotBytes() - pinnedBytesByKeyGroup.getOrDefault(keyGroup, 0L));
+  }
+
+  /**
+   * Returns the segments of one key group that should be rewritten as one, or none. Their total
+   * size is at most {@code maxInputBytes}, unless there is only one.
+   */
+  public List<SegmentUsage> planCompaction(int maxInputBytes) {
+    BitSet busyKeyGroups = listBusyKeyGroups();
+    var planner = new SegmentCompactionPlanner(maxInputBytes);
+    for (KeyGroup group : directory.listGroups()) {
+      StubTable stubs = group.getStubs();
+      if (stubs != null && !busyKeyGroups.get(group.getId())) {
+        planner.addKeyGroup(stubs.listSegments());
+      }
+    }
+    return planner.getPlan();
+  }
+
+  /** Begins a segment, which is pending until it is installed or discarded. */
+  public SegmentBuild beginSegment(SegmentId id, int keyGroup) {
+    var build = new SegmentBuild(id, directory.getGroup(keyGroup), tracker, this);
+    builds.add(build);
+    return build;
+  }
+
+  /** Lists the segments that stubs refer to, also in retired key groups, and the pending ones. */
+  public List<SegmentUsage> listSegments() {
+    var segments = new ArrayList<SegmentUsage>();
+    directory.listGroups().forEach(group -> segments.addAll(group.listSegments()));
+    contents.retired.listGroups().forEach(group -> segments.addAll(group.listSegments()));
+    for (SegmentBuild build : builds) {
+      if (segments.stream().noneMatch(segment -> segment.id().equals(build.getId()))) {
+        segments.add(new SegmentUsage(build.getId(), build.getKeyGroup(), build.getSizeBytes(), 0));
+      }
+    }
+    return segments;
+  }
+
+  public ColdStatistics getStatistics() {
+    long coldKeyCount = 0;
+    long stubBytes = 0;
+    long hotBytes = 0;
+    long segmentCount = 0;
+    long segmentBytes = 0;
+    long liveBytes = 0;
+    for (KeyGroup group : directory.listGroups()) {
+      hotBytes += group.getHotBytes();
+      StubTable stubs = group.getStubs();
+      if (stubs != null) {
+        coldKeyCount += stubs.getStubCount();
+        stubBytes += stubs.getStubBytes();
+        segmentCount += stubs.getSegmentCount();
+        segmentBytes += stubs.getSegmentBytes();
+        liveBytes += stubs.getLiveBytes();
+      }
+    }
+    hasColdKeys = coldKeyCount > 0;
+    return new ColdStatistics(
+        coldKeyCount, stubBytes, hotBytes, segmentCount, segmentBytes, liveBytes);
+  }
+
+  /** Call it whenever a key group may have gained stubs. */
+  void recordKeyGroup(KeyGroup group) {
+    hasColdKeys |= group.getStubs() != null;
+  }
+
+  /** Call it for each change of a key's contents that keeps its version. */
+  void recordHiddenWrite(KeyGroup group, EntryKey rootKey) {
+    for (SegmentBuild build : builds) {
+      if (build.getKeyGroup() == group.getId()) {
+        build.excludeKey(rootKey.getHash());
+      }
+    }
+  }
+
+  void recordPinnedBytes(int keyGroup, long pinnedBytes) {
+    pinnedBytesByKeyGroup.put(keyGroup, pinnedBytes);
+  }
+
+  void runMaintenance(long nowMillis) {
+    if (Math.abs(nowMillis - lastRescanMillis) >= RESCAN_INTERVAL_MILLIS) {
+      lastRescanMillis = nowMillis;
+      pinnedBytesByKeyGroup.clear();
+    }
+  }
+
+  void removeBuild(SegmentBuild build) {
+    builds.remove(build);
+  }
+
+  void discardBuilds() {
+    List.copyOf(builds).forEach(SegmentBuild::discard);
+    pinnedBytesByKeyGroup.clear();
+  }
+
+  void discardBuilds(int keyGroup) {
+    for (SegmentBuild build : List.copyOf(builds)) {
+      if (build.getKeyGroup() == keyGroup) {
+        build.discard();
+      }
+    }
+    pinnedBytesByKeyGroup.remove(keyGroup);
+  }
+
+  private @Nullable ColdAddress findColdKey(KeyGroup group, EntryKey rootKey) {
+    long entry = group.findEntry(rootKey);
+    if (!Entry.isStub(entry)) {
+      return null;
+    }
+    boolean isRemovedWithoutLoad =
+        contents.clock.isExpired(group, Entry.getTimestamp(entry))
+            && !schema.getLayout().isExpiryLogged()
+            && group.findHeldHeader(rootKey, new EntryKey(schema)) == Memory.NULL;
+    return isRemovedWithoutLoad ? null : requireNonNull(group.findColdAddress(entry));
+  }
+
+  private BitSet listBusyKeyGroups() {
+    var keyGroups = new BitSet();
+    builds.forEach(build -> keyGroups.set(build.getKeyGroup()));
+    return keyGroups;
+  }
+}

@@ -1,0 +1,94 @@
+package io.keyflow.state.store;
+
+import io.keyflow.state.cold.SegmentFormat;
+import io.keyflow.state.cold.SegmentUsage;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * Selects the most useful compaction among the key groups of a store (K13).
+ *
+ * <ul>
+ *   <li>A key group of which more than 2/5 is garbage rewrites its emptiest segments.
+ *   <li>Otherwise, it merges {@link #MERGE_COUNT} or more segments of one size tier. So a record is
+ *       copied once for each tier, until its segment is too large to be merged.
+ * </ul>
+ */
+final class SegmentCompactionPlanner {
+  private static final double MAX_GARBAGE_SHARE = 0.4;
+  private static final int MERGE_COUNT = 8;
+
+  /** All segments that are smaller than this are in the lowest tier. */
+  private static final int MIN_TIER_BYTES = 1 << 10;
+
+  private final int maxInputBytes;
+  private List<SegmentUsage> plan = List.of();
+  private long planGarbageBytes;
+
+  SegmentCompactionPlanner(int maxInputBytes) {
+    this.maxInputBytes = Math.min(maxInputBytes, SegmentFormat.MAX_SEGMENT_BYTES / 2);
+  }
+
+  /** Considers one key group, whose segments are listed oldest first. */
+  void addKeyGroup(List<SegmentUsage> segments) {
+    long garbageBytes =
+        segments.stream().mapToLong(SegmentCompactionPlanner::getGarbageBytes).sum();
+    long sizeBytes = segments.stream().mapToLong(SegmentUsage::sizeBytes).sum();
+    if (garbageBytes > sizeBytes * MAX_GARBAGE_SHARE) {
+      if (garbageBytes > planGarbageBytes) {
+        planGarbageBytes = garbageBytes;
+        plan = selectEmptiest(segments);
+      }
+    } else if (planGarbageBytes == 0) {
+      List<SegmentUsage> tier = selectFullestTier(segments);
+      plan = tier.size() >= MERGE_COUNT && tier.size() > plan.size() ? tier : plan;
+    }
+  }
+
+  List<SegmentUsage> getPlan() {
+    return plan;
+  }
+
+  private List<SegmentUsage> selectEmptiest(List<SegmentUsage> segments) {
+    return takeInputs(
+        segments.stream()
+            .filter(segment -> getGarbageShare(segment) > MAX_GARBAGE_SHARE)
+            .sorted((left, right) -> Double.compare(getGarbageShare(right), getGarbageShare(left)))
+            .toList());
+  }
+
+  private List<SegmentUsage> selectFullestTier(List<SegmentUsage> segments) {
+    List<SegmentUsage> fullest = List.of();
+    for (int limit = maxInputBytes / MERGE_COUNT; limit > 0; ) {
+      int maxBytes = limit;
+      int minBytes = limit > MIN_TIER_BYTES ? limit / MERGE_COUNT : 0;
+      List<SegmentUsage> tier =
+          segments.stream()
+              .filter(segment -> segment.sizeBytes() > minBytes && segment.sizeBytes() <= maxBytes)
+              .toList();
+      fullest = tier.size() >= fullest.size() ? tier : fullest;
+      limit = minBytes;
+    }
+    return takeInputs(fullest);
+  }
+
+  private List<SegmentUsage> takeInputs(List<SegmentUsage> candidates) {
+    var inputs = new ArrayList<SegmentUsage>();
+    long inputBytes = 0;
+    for (SegmentUsage segment : candidates) {
+      if (inputs.isEmpty() || inputBytes + segment.sizeBytes() <= maxInputBytes) {
+        inputs.add(segment);
+        inputBytes += segment.sizeBytes();
+      }
+    }
+    return inputs;
+  }
+
+  private static double getGarbageShare(SegmentUsage segment) {
+    return (double) getGarbageBytes(segment) / segment.sizeBytes();
+  }
+
+  private static int getGarbageBytes(SegmentUsage segment) {
+    return segment.sizeBytes() - SegmentFormat.HEADER_BYTES - segment.liveBytes();
+  }
+}
