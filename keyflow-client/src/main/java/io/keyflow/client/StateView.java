@@ -118,6 +118,31 @@ public final class StateView<T> {
     return new StateView<>(client, selector.withParameter(name, value), valueDecoder);
   }
 
+  /**
+   * Returns this view for reads whose answers reflect one more record, and the earlier records of
+   * its partition. They wait until the view's stage has applied it.
+   *
+   * @param source the name of the job's source
+   * @param partition with {@code offset}, what the Kafka producer has reported for the record
+   */
+  public StateView<T> after(String source, int partition, long offset) {
+    return after(source, Integer.toString(partition), offset);
+  }
+
+  /** Like {@link #after(String, int, long)}, for a partition with a name, such as a file. */
+  public StateView<T> after(String source, String partition, long offset) {
+    return new StateView<>(
+        client, selector.addOption("after", source + ":" + partition + ":" + offset), valueDecoder);
+  }
+
+  /**
+   * Returns this view for reads whose answers no recovery takes back. A read of a key that has
+   * changed since the last saved checkpoint waits for the next one.
+   */
+  public StateView<T> saved() {
+    return withParameter("isolation", "saved");
+  }
+
   private <R> CompletableFuture<R> submitQuery(
       List<String> keys, Duration timeout, Function<List<Envelope>, R> resultMapper) {
     List<byte[]> encodedKeys = new ArrayList<>(keys.size());

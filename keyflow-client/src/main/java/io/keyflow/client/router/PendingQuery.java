@@ -59,6 +59,7 @@ final class PendingQuery {
   final class KeyRead {
     private final byte[] key;
     private @Nullable Envelope answer;
+    private @Nullable String pendingCause;
 
     private KeyRead(byte[] key) {
       this.key = key;
@@ -70,6 +71,15 @@ final class PendingQuery {
 
     byte[] getKey() {
       return key;
+    }
+
+    /** Returns the latest reason for which a worker has delayed this read alone, or null. */
+    @Nullable String getPendingCause() {
+      return pendingCause;
+    }
+
+    void setPendingCause(String cause) {
+      pendingCause = cause;
     }
 
     boolean isAnswered() {

@@ -236,7 +236,7 @@ public final class QueryRouter {
   private String describeDelay(PendingQuery query) {
     KeyRead unanswered =
         query.getReads().stream().filter(read -> !read.isAnswered()).findFirst().orElseThrow();
-    return Objects.requireNonNull(queues.get(findOwner(unanswered))).describeDelay();
+    return Objects.requireNonNull(queues.get(findOwner(unanswered))).describeDelay(unanswered);
   }
 
   private void rejectAllQueries(String cause) {

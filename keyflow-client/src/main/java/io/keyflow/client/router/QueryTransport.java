@@ -44,6 +44,12 @@ public interface QueryTransport {
     void onAnswer(Envelope envelope);
 
     void onRefusal(NodeStatus status);
+
+    /** The worker refuses this read alone, for example because its wait has timed out. */
+    void onPending(String cause);
+
+    /** The read waits on the worker, which replies to later ones first. This is not its reply. */
+    void onWaiting();
   }
 
   /** Receives a node's current status, then at most one change. */

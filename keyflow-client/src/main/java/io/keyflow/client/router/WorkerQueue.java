@@ -27,12 +27,23 @@ import org.jspecify.annotations.Nullable;
  * <p>A worker answers in order, so a backlog that outlasts the timeout would make every later read
  * expire too. Once a read has expired in flight, the queue therefore sends few at a time, the
  * newest first, and one more for each timely answer.
+ *
+ * <p>A read that waits on the worker, or that the worker has refused alone and that waits for its
+ * retry, is <em>detached</em>: it delays no other read, and does not count as in flight.
  */
 final class WorkerQueue {
   /** Bounds how long a large batch delays other reads on a shared connection. */
   private static final int MAX_IN_FLIGHT_COUNT = 1_024;
 
   private static final int MIN_IN_FLIGHT_LIMIT = 32;
+
+  /** No read is sent beyond this, so that a large batch does not flood the worker. */
+  private static final int MAX_DETACHED_COUNT = 8_192;
+
+  private static final long PENDING_RETRY_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+
+  /** A worker replies to a waiting read within seconds, so a longer silence is a stall. */
+  private static final int MAX_SILENT_CHECK_COUNT = 20;
 
   private static final int MAX_SUCCESSIVE_REFUSAL_COUNT = 32;
   private static final long MAX_BACKOFF_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
@@ -49,6 +60,7 @@ final class WorkerQueue {
   private final Deque<KeyRead> waiting = new ArrayDeque<>(1);
   private final Queue<KeyRead> suspended = new ArrayDeque<>(0);
   private final Set<Request> inFlight = new LinkedHashSet<>(2);
+  private final Set<Request> detached = new LinkedHashSet<>(0);
 
   /** Not null while the queue is suspended. */
   private @Nullable ReadinessWatch watch;
@@ -62,6 +74,7 @@ final class WorkerQueue {
   private int abandonedCount;
 
   private boolean progressedSinceCheck = true;
+  private int silentCheckCount;
   private String delayCause = "has not replied";
 
   WorkerQueue(Endpoint address, QueryRouter router, RouterEnvironment environment) {
@@ -72,14 +85,14 @@ final class WorkerQueue {
   }
 
   void addRead(KeyRead read) {
-    progressedSinceCheck |= isEmpty();
+    progressedSinceCheck |= !hasOrderedReads();
     waiting.add(read);
     sendWaitingReads();
   }
 
   /** Adds a read that the worker would refuse until it is ready. */
   void addSuspendedRead(KeyRead read) {
-    progressedSinceCheck |= isEmpty();
+    progressedSinceCheck |= !hasOrderedReads();
     suspended.add(read);
     if (watch == null) {
       startWatch();
@@ -87,18 +100,27 @@ final class WorkerQueue {
   }
 
   boolean isEmpty() {
-    return waiting.isEmpty() && suspended.isEmpty() && inFlight.isEmpty();
+    return !hasOrderedReads() && detached.isEmpty();
+  }
+
+  private boolean hasOrderedReads() {
+    return !waiting.isEmpty() || !suspended.isEmpty() || !inFlight.isEmpty();
   }
 
   /** Returns whether reads have waited without any answer since the previous call. */
   boolean checkStalled() {
-    boolean stalled = !progressedSinceCheck && !isEmpty();
+    silentCheckCount = progressedSinceCheck ? 0 : silentCheckCount + 1;
+    boolean stalled =
+        !progressedSinceCheck
+            && (hasOrderedReads()
+                || (!detached.isEmpty() && silentCheckCount % MAX_SILENT_CHECK_COUNT == 0));
     progressedSinceCheck = false;
     return stalled;
   }
 
-  String describeDelay() {
-    return "worker " + address + " " + delayCause;
+  String describeDelay(KeyRead read) {
+    String cause = watch == null ? read.getPendingCause() : null;
+    return "worker " + address + " " + Objects.requireNonNullElse(cause, delayCause);
   }
 
   /** Removes and returns the matching reads. Replies to those in flight are ignored. */
@@ -116,6 +138,7 @@ final class WorkerQueue {
           }
           return removed.add(request.read);
         });
+    detached.removeIf(request -> condition.test(request.read) && removed.add(request.read));
     suspended.removeIf(read -> condition.test(read) && removed.add(read));
     waiting.removeIf(read -> condition.test(read) && removed.add(read));
     sendWaitingReads();
@@ -139,7 +162,8 @@ final class WorkerQueue {
 
   private void sendWaitingReads() {
     while (watch == null
-        ? inFlight.isEmpty() || inFlight.size() + abandonedCount < inFlightLimit
+        ? (inFlight.isEmpty() || inFlight.size() + abandonedCount < inFlightLimit)
+            && detached.size() < MAX_DETACHED_COUNT
         : inFlight.size() < remainingRefusalCount) {
       KeyRead read = watch == null && !suspended.isEmpty() ? suspended.remove() : pollWaitingRead();
       if (read == null) {
@@ -200,7 +224,39 @@ final class WorkerQueue {
         abandonedCount--;
         sendWaitingReads();
       }
-      return inFlight.remove(this);
+      return inFlight.remove(this) || detached.remove(this);
+    }
+
+    @Override
+    public void onWaiting() {
+      if (read.getPendingCause() == null) {
+        read.setPendingCause("waits for an input position, a saved checkpoint or a key on disk");
+      }
+      detachRequest();
+    }
+
+    @Override
+    public void onPending(String cause) {
+      read.setPendingCause("replied: " + cause);
+      if (detachRequest()) {
+        environment.timers().schedule(PENDING_RETRY_NANOS, this::retryRead);
+      }
+    }
+
+    private boolean detachRequest() {
+      if (!endRequest()) {
+        return false;
+      }
+      detached.add(this);
+      progressedSinceCheck = true;
+      sendWaitingReads();
+      return true;
+    }
+
+    private void retryRead() {
+      if (detached.remove(this)) {
+        addRead(read);
+      }
     }
 
     @Override

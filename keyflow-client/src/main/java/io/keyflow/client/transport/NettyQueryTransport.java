@@ -103,6 +103,13 @@ public final class NettyQueryTransport implements QueryTransport, Timers {
       NodeConnection connection, Reply reply, ReadListener listener) {
     if (reply.getType() == Reply.BULK_STRING) {
       listener.onAnswer(connection.parseEnvelope(reply.getPayload()));
+    } else if (reply.getType() == Reply.INTEGER) {
+      connection.awaitDetachedReply(
+          reply.getText(),
+          new ReplyHandler(later -> deliverReadReply(connection, later, listener), listener));
+      listener.onWaiting();
+    } else if (reply.getType() == Reply.ERROR) {
+      listener.onPending(reply.getText().substring(Reply.PENDING_PREFIX.length()));
     } else {
       listener.onRefusal(NodeStatus.parse(reply.getText()));
     }

@@ -19,7 +19,9 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.security.cert.CertificateException;
 import java.util.ArrayDeque;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Queue;
@@ -40,11 +42,13 @@ import org.jspecify.annotations.Nullable;
 final class NodeConnection extends ChannelInboundHandlerAdapter {
   private static final byte[] WITNESS = "KF.WITNESS".getBytes(US_ASCII);
   private static final byte[] RECORDS = "KF.RECORDS".getBytes(US_ASCII);
+  private static final byte[] UNORDERED = "KF.UNORDERED".getBytes(US_ASCII);
   private static final long FIRST_REPLY_TIMEOUT_SECONDS = 3;
 
   private final EventLoop eventLoop;
   private final Runnable closeListener;
   private final Queue<ReplyHandler> pendingHandlers = new ArrayDeque<>();
+  private final Map<String, ReplyHandler> detachedHandlersById = new LinkedHashMap<>();
   private final StatusSubscriptions subscriptions;
   private final PushSubscriptions keySubscriptions = new PushSubscriptions(this);
   private final SilenceMonitor silence;
@@ -69,6 +73,7 @@ final class NodeConnection extends ChannelInboundHandlerAdapter {
     sendCommand(new ReplyHandler(reply -> {}, this::close), connector.getHelloCommand());
     offerClock();
     requestJobRecords();
+    sendCommand(new ReplyHandler(reply -> {}, (cause, retryable) -> {}), UNORDERED);
     prepareConnection(node, HostResolver.resolveHost(node.host()), connector);
   }
 
@@ -99,6 +104,11 @@ final class NodeConnection extends ChannelInboundHandlerAdapter {
     silence.scheduleCheck();
   }
 
+  /** Passes the reply that the node has announced as {@code id} to {@code handler}. */
+  void awaitDetachedReply(String id, ReplyHandler handler) {
+    detachedHandlersById.put(id, handler);
+  }
+
   @Override
   public void channelActive(ChannelHandlerContext context) {
     flushCommands();
@@ -111,15 +121,19 @@ final class NodeConnection extends ChannelInboundHandlerAdapter {
     }
     var reply = (Reply) message;
     replyCount++;
-    if (reply.getPushFields().size() > 1) {
+    List<String> pushFields = reply.getPushFields();
+    if (pushFields.size() > 1 && pushFields.get(0).equals("kf.reply")) {
+      String id = pushFields.get(1);
+      deliverReply(
+          reply.getLastElement(),
+          Objects.requireNonNull(detachedHandlersById.get(id), "the node replied to no read"));
+      detachedHandlersById.remove(id);
+    } else if (pushFields.size() > 1) {
       keySubscriptions.onPush(reply);
     } else if (reply.getType() == Reply.PUSH) {
       subscriptions.onPush(reply);
-    } else if (reply.getType() == Reply.ERROR) {
-      pendingHandlers
-          .remove()
-          .failureListener()
-          .onFailure(reply.getText(), reply.isRetryableError());
+    } else if (reply.isFailure()) {
+      deliverReply(reply, pendingHandlers.remove());
     } else {
       // If the payload is malformed, the handler stays pending and fails with the connection.
       pendingHandlers.element().replyListener().accept(reply);
@@ -151,6 +165,14 @@ final class NodeConnection extends ChannelInboundHandlerAdapter {
       }
     }
     closeAfterException(failure);
+  }
+
+  private static void deliverReply(Reply reply, ReplyHandler handler) {
+    if (reply.isFailure()) {
+      handler.failureListener().onFailure(reply.getText(), reply.isRetryableError());
+    } else {
+      handler.replyListener().accept(reply);
+    }
   }
 
   /** A node that declines, or does not know the command, finds another witness (L11). */
@@ -272,6 +294,8 @@ final class NodeConnection extends ChannelInboundHandlerAdapter {
     while (!pendingHandlers.isEmpty()) {
       pendingHandlers.remove().failureListener().onFailure(cause, retryable);
     }
+    List.copyOf(detachedHandlersById.values())
+        .forEach(handler -> handler.failureListener().onFailure(cause, retryable));
     subscriptions.onFailure(cause, retryable);
     keySubscriptions.onFailure(cause, retryable);
   }

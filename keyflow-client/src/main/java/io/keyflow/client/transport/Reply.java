@@ -16,16 +16,19 @@ final class Reply {
   static final char ARRAY = '*';
   static final char MAP = '%';
   static final char PUSH = '>';
+  static final String PENDING_PREFIX = "PENDING ";
 
   private final char type;
+  private final char payloadType;
   private final byte[] payload;
   private final List<String> pushFields;
 
   Reply(char type, byte[] payload) {
-    this(type, payload, List.of());
+    this(type, type, payload, List.of());
   }
 
-  Reply(char type, byte[] payload, List<String> pushFields) {
+  Reply(char type, char payloadType, byte[] payload, List<String> pushFields) {
+    this.payloadType = payloadType;
     this.pushFields = pushFields;
     this.type = type;
     this.payload = payload;
@@ -44,8 +47,18 @@ final class Reply {
     return pushFields;
   }
 
+  /** Returns the last element of an aggregate as a reply of its own. */
+  Reply getLastElement() {
+    return new Reply(payloadType, payload);
+  }
+
   String getText() {
     return new String(payload, UTF_8);
+  }
+
+  /** Returns whether this is an error other than the refusal of one read alone. */
+  boolean isFailure() {
+    return type == ERROR && !getText().startsWith(PENDING_PREFIX);
   }
 
   boolean isRetryableError() {

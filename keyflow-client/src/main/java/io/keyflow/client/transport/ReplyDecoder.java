@@ -63,7 +63,10 @@ final class ReplyDecoder extends ByteToMessageDecoder {
     if (remainingElementCount == 0) {
       output.add(
           new Reply(
-              replyType, payload, pushFields.isEmpty() ? List.of() : List.copyOf(pushFields)));
+              replyType,
+              type,
+              payload,
+              pushFields.isEmpty() ? List.of() : List.copyOf(pushFields)));
       pushFields.clear();
     } else if (replyType == Reply.PUSH
         && type == Reply.BULK_STRING

@@ -65,8 +65,7 @@ class SilenceMonitorTest {
 
     acceptedSocket
         .getOutputStream()
-        .write(
-            "+OK\r\n-ERR unknown command\r\n-ERR unknown command\r\n+PONG\r\n".getBytes(US_ASCII));
+        .write(("+OK\r\n" + "-ERR unknown command\r\n".repeat(3) + "+PONG\r\n").getBytes(US_ASCII));
 
     assertThat(result.get(TIMEOUT_MILLIS, TimeUnit.MILLISECONDS)).isEqualTo("PONG");
   }

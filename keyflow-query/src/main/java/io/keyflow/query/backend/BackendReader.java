@@ -23,7 +23,8 @@ public interface BackendReader extends AutoCloseable {
    * @return true if {@code result} holds the answer, which may be that the key is absent; false if
    *     this node may not answer for {@code keyGroup} now. The server then redirects or refuses,
    *     according to the location table (invariant Q1)
-   * @throws ReadPendingException if the key must first be loaded
+   * @throws ReadPendingException if the read must wait
+   * @throws ReadRefusedException if only this read should be retried
    */
   boolean read(int viewIndex, int keyGroup, byte[] key, int keyLength, ReadResult result);
 

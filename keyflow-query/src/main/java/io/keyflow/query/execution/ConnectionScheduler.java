@@ -35,6 +35,7 @@ public final class ConnectionScheduler {
   private final ReadPool pool;
   private final @Nullable LeaseConfirmer confirmer;
   private final ArrivalWaiters arrivalWaiters;
+  private final WaitingReads waitingReads;
   private final Queue<Turn> interactiveTurns = new ArrayDeque<>();
   private final Queue<Turn> bulkTurns = new ArrayDeque<>();
   private final List<Turn> group = new ArrayList<>();
@@ -62,11 +63,15 @@ public final class ConnectionScheduler {
     this.confirmer = confirmer;
     executor = executorFactory.get();
     arrivalWaiters = new ArrivalWaiters(executor.getMaxQueueDelayNanos());
+    waitingReads = new WaitingReads(pool, this::scheduleIteration);
   }
 
-  /** Resumes the queries that wait for a key group. */
+  /**
+   * Resumes the queries that wait for a key group, and checks the owners of the other waiting ones.
+   */
   public void onStatusChanged() {
     arrivalWaiters.onStatusChanged();
+    waitingReads.resumeAllReads();
   }
 
   /** Returns the executor of the loop's current thread. Any thread may call this method. */
@@ -95,6 +100,10 @@ public final class ConnectionScheduler {
     return executor.shouldAwaitKey(query) && arrivalWaiters.tryAddConnection(connection);
   }
 
+  WaitingReads getWaitingReads() {
+    return waitingReads;
+  }
+
   public ReadPool getPool() {
     return pool;
   }
@@ -108,7 +117,9 @@ public final class ConnectionScheduler {
         () -> {
           executor = executorFactory.get();
           batch = new QueryBatch();
-          group.get(runningTurnIndex).connection().awaitRead(read);
+          if (!waitingReads.adoptStalledRead(read)) {
+            group.get(runningTurnIndex).connection().adoptStalledRead(read);
+          }
           finishGroup();
           afterIoExecutor.execute(iterationTask);
         });
@@ -139,6 +150,7 @@ public final class ConnectionScheduler {
     QueryExecutor ownExecutor = executor;
     try {
       long startNanos = ownExecutor.updateClock();
+      waitingReads.runResumedReads(ownExecutor);
       long nowNanos = startNanos;
       while (!interactiveTurns.isEmpty()) {
         runGroup(interactiveTurns, startNanos);
@@ -158,7 +170,8 @@ public final class ConnectionScheduler {
     if (confirmer != null) {
       confirmer.flushRequest();
     }
-    iterationScheduled = !bulkTurns.isEmpty() || !interactiveTurns.isEmpty();
+    iterationScheduled =
+        !bulkTurns.isEmpty() || !interactiveTurns.isEmpty() || waitingReads.hasResumedReads();
     if (iterationScheduled) {
       afterIoExecutor.execute(iterationTask);
     }

@@ -1,5 +1,6 @@
 package io.keyflow.query.execution;
 
+import io.keyflow.query.backend.ReadWait;
 import io.keyflow.routing.WorkerLocation;
 import io.netty.buffer.Unpooled;
 import java.util.Objects;
@@ -12,13 +13,19 @@ public final class DeferredResult implements QueryResult {
   private final Outcome outcome;
   private final @Nullable WorkerLocation owner;
   private final String errorMessage;
+  private final @Nullable ReadWait wait;
   private final byte[] envelope;
   private final long attempt;
   private final long version;
   private final boolean hasTableLookup;
   private final long tableValueChecksum;
 
-  private DeferredResult(Outcome outcome, @Nullable WorkerLocation owner, String errorMessage) {
+  private DeferredResult(
+      Outcome outcome,
+      @Nullable WorkerLocation owner,
+      String errorMessage,
+      @Nullable ReadWait wait) {
+    this.wait = wait;
     this.outcome = outcome;
     this.owner = owner;
     this.errorMessage = errorMessage;
@@ -32,6 +39,7 @@ public final class DeferredResult implements QueryResult {
   private DeferredResult(QueryResult answer, byte[] envelope) {
     outcome = answer.getOutcome();
     owner = null;
+    wait = null;
     errorMessage = "";
     this.envelope = envelope;
     attempt = answer.getAttempt();
@@ -41,17 +49,17 @@ public final class DeferredResult implements QueryResult {
   }
 
   public static DeferredResult ofError(Outcome outcome, String message) {
-    return new DeferredResult(outcome, null, message);
+    return new DeferredResult(outcome, null, message, null);
   }
 
   /** Copies the result of the latest query of {@code executor}. */
   static DeferredResult copyFrom(QueryExecutor executor) {
     Outcome outcome = executor.getOutcome();
     if (outcome == Outcome.REDIRECTED) {
-      return new DeferredResult(outcome, executor.getOwner(), "");
+      return new DeferredResult(outcome, executor.getOwner(), "", null);
     }
     if (!executor.isAnswer()) {
-      return ofError(outcome, executor.getErrorMessage());
+      return new DeferredResult(outcome, null, executor.getErrorMessage(), executor.getWait());
     }
     var envelope = new byte[executor.getEnvelope().getLength()];
     executor.getEnvelope().writeTo(Unpooled.wrappedBuffer(envelope).clear());
@@ -91,6 +99,11 @@ public final class DeferredResult implements QueryResult {
   @Override
   public String getErrorMessage() {
     return errorMessage;
+  }
+
+  /** Returns what the query must wait for, in which case this is not its final result. */
+  @Nullable ReadWait getWait() {
+    return wait;
   }
 
   /** Returns the envelope of an answer, and otherwise an empty array. Do not modify it. */

@@ -11,6 +11,8 @@ public enum Outcome {
   /** This node does not know the current owner. */
   ISOLATED,
   OVERLOADED,
+  /** This read alone has no answer yet, as when its wait has timed out. */
+  PENDING,
   /** The key or the view name is invalid. */
   INVALID,
   /** The job's view function threw an exception, or the read exceeded its size limit or timeout. */

@@ -3,6 +3,7 @@ package io.keyflow.query.execution;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.keyflow.query.backend.ReadOptions;
+import io.keyflow.query.backend.ReadWait;
 import io.keyflow.routing.KeyGroups;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
@@ -23,6 +24,7 @@ public final class Query {
   private int keyLength;
   private int keyGroup;
   private ReadOptions options = ReadOptions.NONE;
+  private @Nullable ReadWait wait;
   private @Nullable String error;
   private int requestBytes;
   private boolean expectsStatus;
@@ -33,6 +35,7 @@ public final class Query {
   public void setTarget(int viewIndex, ByteBuf buffer, int offset, int length) {
     setView(viewIndex);
     options = ReadOptions.NONE;
+    wait = null;
     hasReplyReservation = false;
     clientReadingNanos = NO_READING;
     if (length > KeyGroups.MAX_KEY_BYTES) {
@@ -55,11 +58,12 @@ public final class Query {
   }
 
   /**
-   * Drops the options, and a key array that is too large for reuse. The query then needs a new
-   * target.
+   * Drops the options, the wait and a key array that is too large for reuse. The query then needs a
+   * new target.
    */
   void releaseLongKey() {
     options = ReadOptions.NONE;
+    wait = null;
     if (key.length > MAX_REUSED_KEY_BYTES) {
       key = new byte[0];
       keyLength = 0;
@@ -73,6 +77,21 @@ public final class Query {
 
   public ReadOptions getOptions() {
     return options;
+  }
+
+  /** Sets what the previous execution of this query has waited for, until the next target. */
+  void setWait(@Nullable ReadWait wait) {
+    this.wait = wait;
+  }
+
+  @Nullable ReadWait getWait() {
+    return wait;
+  }
+
+  boolean isSameRead(Query other) {
+    return requestedViewIndex == other.requestedViewIndex
+        && Arrays.equals(key, 0, keyLength, other.key, 0, other.keyLength)
+        && options.equals(other.options);
   }
 
   /** Makes the query invalid, until the next target. */
@@ -119,6 +138,7 @@ public final class Query {
     copy.keyLength = keyLength;
     copy.keyGroup = keyGroup;
     copy.options = options;
+    copy.wait = wait;
     copy.hasReplyReservation = hasReplyReservation;
     copy.error = error;
     copy.setRequest(requestBytes, expectsStatus);

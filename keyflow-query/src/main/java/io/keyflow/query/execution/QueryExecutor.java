@@ -6,8 +6,10 @@ import io.keyflow.query.backend.BackendReader;
 import io.keyflow.query.backend.InvalidReadException;
 import io.keyflow.query.backend.QueryBackend;
 import io.keyflow.query.backend.ReadPendingException;
+import io.keyflow.query.backend.ReadRefusedException;
 import io.keyflow.query.backend.ReadResult;
 import io.keyflow.query.backend.ReadSizeExceededException;
+import io.keyflow.query.backend.ReadWait;
 import io.keyflow.routing.LocationTable;
 import io.keyflow.routing.NodeStatus;
 import io.keyflow.routing.WorkerLocation;
@@ -16,7 +18,6 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.concurrent.CompletableFuture;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
@@ -47,7 +48,7 @@ public final class QueryExecutor implements QueryResult, AutoCloseable {
   private final int maxReadBytes;
   private Outcome outcome = Outcome.INVALID;
   private boolean hasExceededSize;
-  private @Nullable CompletableFuture<?> pendingLoad;
+  private @Nullable ReadWait wait;
   private long readCount;
   private long readCostNanos;
   private long clockNanos;
@@ -149,9 +150,9 @@ public final class QueryExecutor implements QueryResult, AutoCloseable {
     return hasExceededSize;
   }
 
-  /** Returns the load after which the latest query, which has no outcome, must run again. */
-  @Nullable CompletableFuture<?> getPendingLoad() {
-    return pendingLoad;
+  /** Returns what the latest query waits for, if it has no outcome for that reason. */
+  @Nullable ReadWait getWait() {
+    return wait;
   }
 
   /** Loads the state of the queries from {@code startIndex} on into the processor's cache. */
@@ -172,14 +173,15 @@ public final class QueryExecutor implements QueryResult, AutoCloseable {
 
   /**
    * Executes a query on an event loop, unless {@code waitStartNanos} is more than the maximum queue
-   * delay ago. Returns false if the query must run in the {@link ReadPool} instead.
+   * delay ago. Returns false if the query must {@linkplain #getWait wait}, or run in the {@link
+   * ReadPool}.
    *
    * @param isLeaseConfirmed false redirects or refuses a valid query (L11)
    * @throws ReadAbandonedError if the event loop has moved to another thread during the read
    */
   boolean tryExecuteQuery(Query query, long waitStartNanos, boolean isLeaseConfirmed) {
     hasExceededSize = false;
-    pendingLoad = null;
+    wait = null;
     String error = findError(query);
     if (error != null) {
       outcome = reject(Outcome.INVALID, error);
@@ -196,11 +198,28 @@ public final class QueryExecutor implements QueryResult, AutoCloseable {
       return false;
     } else if (!readValue(query)) {
       throw new ReadAbandonedError();
-    } else if (hasExceededSize || pendingLoad != null) {
+    } else if (hasExceededSize || wait != null) {
       return false;
     }
     metrics.countQuery(outcome);
     return true;
+  }
+
+  /**
+   * Runs a query ahead of its turn, and returns only what it must wait for.
+   *
+   * @throws ReadAbandonedError if the event loop has moved to another thread during the read
+   */
+  @Nullable ReadWait findWait(Query query) {
+    if (findError(query) != null
+        || slowViewDetector.isSlowView(query.getViewIndex())
+        || slowViewDetector.isSlowKey(query)) {
+      return null;
+    }
+    if (!readValue(query)) {
+      throw new ReadAbandonedError();
+    }
+    return wait;
   }
 
   /**
@@ -329,26 +348,31 @@ public final class QueryExecutor implements QueryResult, AutoCloseable {
   private Outcome readFromBackend(Query query) {
     int backendIndex = resolveView(query);
     hasExceededSize = false;
-    pendingLoad = null;
+    wait = null;
     if (backendIndex < 0) {
       return reject(Outcome.INVALID, describeUnknownView()); // A deployment has just removed it.
     }
     try {
-      if (!reader.read(
-          backendIndex,
-          query.getKeyGroup(),
-          query.getKey(),
-          query.getKeyLength(),
-          query.getOptions(),
-          result)) {
+      ReadWait previousWait = query.getWait();
+      boolean hasAnswer = previousWait != null && previousWait.tryAnswer(result);
+      if (!hasAnswer
+          && !reader.read(
+              backendIndex,
+              query.getKeyGroup(),
+              query.getKey(),
+              query.getKeyLength(),
+              query.getOptions(),
+              result)) {
         return redirectOrRefuse(query.getKeyGroup());
       }
       hasExceededSize = result.getJsonLength() > maxReadBytes;
     } catch (ReadSizeExceededException _) {
       hasExceededSize = true;
     } catch (ReadPendingException e) {
-      pendingLoad = e.getLoad();
-      return Outcome.FAILED;
+      wait = e.getWait();
+      return Outcome.PENDING;
+    } catch (ReadRefusedException e) {
+      return reject(Outcome.PENDING, Objects.requireNonNull(e.getMessage()));
     } catch (InvalidReadException e) {
       return reject(Outcome.INVALID, Objects.requireNonNull(e.getMessage()));
     } catch (Throwable failure) {

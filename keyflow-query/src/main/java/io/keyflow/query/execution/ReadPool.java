@@ -9,11 +9,9 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import io.keyflow.query.execution.ViewProblems.Severity;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Queue;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.IntFunction;
@@ -22,7 +20,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Runs the reads that would delay an event loop. There is a lane for each slow view, one for medium
  * reads and one for large reads. A read that exceeds its lane's size limit starts again in the
- * next. A read of a cold key occupies no thread until its record is loaded.
+ * next.
  *
  * <p>A thread cannot be stopped, so a read that takes long becomes <em>stalled</em>: it no longer
  * counts against its lane's concurrency, and no other read of its view and key starts until it
@@ -47,6 +45,7 @@ public final class ReadPool implements AutoCloseable {
   private final SlowViewDetector detector;
   private final QueryMetrics metrics;
   private final ViewProblems problems;
+  private final WaitBudget waitBudget;
   private final IntFunction<QueryExecutor> executorFactory;
 
   /** The lanes of the views in their order, then the medium and the large lane. */
@@ -55,7 +54,6 @@ public final class ReadPool implements AutoCloseable {
   private final ReadLane mediumLane;
   private final ReadLane largeLane;
   private final List<PooledRead> runningReads = new ArrayList<>();
-  private final Set<PooledRead> pendingReads = new HashSet<>();
   private final Queue<Reservation> queuedReservations = new ArrayDeque<>();
   private Runnable submissionListener = () -> {};
   private long smallReplyBytes;
@@ -76,6 +74,7 @@ public final class ReadPool implements AutoCloseable {
     this.metrics = metrics;
     this.executorFactory = executorFactory;
     problems = new ViewProblems(detector.getCatalog());
+    waitBudget = new WaitBudget(limits.maxReplyBytes());
     long mediumReplyBytes = limits.maxReplyBytes() / 4;
     mediumLane =
         new ReadLane(createLimits(MAX_MEDIUM_READ_BYTES, mediumReplyBytes), executorFactory);
@@ -101,14 +100,30 @@ public final class ReadPool implements AutoCloseable {
 
   synchronized boolean hasReads() {
     return !runningReads.isEmpty()
-        || !pendingReads.isEmpty()
         || !queuedReservations.isEmpty()
         || lanes.stream().anyMatch(lane -> !lane.queue.isEmpty());
   }
 
-  /** Queues a read of a slow view or key. */
-  synchronized PooledRead submitSlowRead(Query query, long waitStartNanos) {
-    return enqueueRead(new PooledRead(query, getViewLane(query), waitStartNanos));
+  ReadLimits getLimits() {
+    return limits;
+  }
+
+  QueryMetrics getMetrics() {
+    return metrics;
+  }
+
+  WaitBudget getWaitBudget() {
+    return waitBudget;
+  }
+
+  /**
+   * Queues a read that has exceeded the size limit of an event loop, or whose view or key is slow.
+   */
+  synchronized PooledRead submitRead(Query query, boolean isOversized, long waitStartNanos) {
+    return enqueueRead(
+        isOversized
+            ? new PooledRead(query, mediumLane, System.nanoTime())
+            : new PooledRead(query, getViewLane(query), waitStartNanos));
   }
 
   /** A view gets its lane with its first slow read, because a deployment can add views. */
@@ -119,44 +134,6 @@ public final class ReadPool implements AutoCloseable {
           new ReadLane(createLimits(MAX_SMALL_READ_BYTES, Long.MAX_VALUE), executorFactory));
     }
     return lanes.get(query.getViewIndex());
-  }
-
-  /** Queues a read that has exceeded the size limit of an event loop. */
-  synchronized PooledRead submitOversizedRead(Query query) {
-    return enqueueRead(new PooledRead(query, mediumLane, System.nanoTime()));
-  }
-
-  /** Queues a read once {@code load} has completed. */
-  synchronized PooledRead submitPendingRead(Query query, CompletableFuture<?> load) {
-    var read = new PooledRead(query, getViewLane(query), System.nanoTime());
-    awaitLoad(read, load);
-    return read;
-  }
-
-  private void awaitLoad(PooledRead read, CompletableFuture<?> load) {
-    pendingReads.add(read);
-    submissionListener.run();
-    var _ = load.whenComplete((_, failure) -> resumeRead(read, failure == null));
-  }
-
-  private synchronized void resumeRead(PooledRead read, boolean isLoaded) {
-    if (!pendingReads.remove(read)) {
-      return;
-    }
-    if (isLoaded) {
-      enqueueRead(read);
-    } else {
-      refuseUnloadedRead(read);
-    }
-  }
-
-  private void refuseUnloadedRead(PooledRead read) {
-    completeRead(
-        read,
-        DeferredResult.ofError(
-            Outcome.OVERLOADED,
-            "The key is not in memory, and was not read from the disk or the store within"
-                + " query.max-queue-delay. Retry with backoff."));
   }
 
   /** Samples an event loop's read, and takes it over if it is stalled. Otherwise returns null. */
@@ -180,9 +157,7 @@ public final class ReadPool implements AutoCloseable {
 
   /** Delivers the result of the read that the calling thread has run with {@code executor}. */
   void finishRead(QueryExecutor executor) {
-    CompletableFuture<?> load = executor.getPendingLoad();
-    DeferredResult result =
-        executor.hasExceededSize() || load != null ? null : DeferredResult.copyFrom(executor);
+    DeferredResult result = executor.hasExceededSize() ? null : DeferredResult.copyFrom(executor);
     synchronized (this) {
       PooledRead read =
           runningReads.stream()
@@ -191,9 +166,7 @@ public final class ReadPool implements AutoCloseable {
               .orElseThrow();
       removeRunningRead(read);
       if (!read.isTimedOut) {
-        if (load != null) {
-          awaitLoad(read, load);
-        } else if (result == null) {
+        if (result == null) {
           retryInLargerLane(read);
         } else {
           read.unsentReplyBytes = result.getEnvelope().length;
@@ -256,11 +229,6 @@ public final class ReadPool implements AutoCloseable {
   synchronized void checkReads() {
     runningReads.forEach(this::checkRunningRead);
     long nowNanos = System.nanoTime();
-    for (PooledRead read : List.copyOf(pendingReads)) {
-      if (nowNanos - read.waitStartNanos > limits.maxQueueDelay().toNanos()) {
-        resumeRead(read, /* isLoaded= */ false);
-      }
-    }
     for (ReadLane lane : lanes) {
       lane.queue.removeIf(read -> failIfBlocked(read) || refuseIfExpired(read, nowNanos));
       startReads(lane);
@@ -486,7 +454,9 @@ public final class ReadPool implements AutoCloseable {
   }
 
   private void completeRead(PooledRead read, DeferredResult result) {
-    metrics.countQuery(result.getOutcome());
+    if (result.getWait() == null) {
+      metrics.countQuery(result.getOutcome());
+    }
     read.result.complete(result);
   }
 }

@@ -1,5 +1,6 @@
 package io.keyflow.query.execution;
 
+import io.keyflow.query.backend.ReadWait;
 import io.keyflow.query.limits.ConnectionFailures;
 import io.keyflow.query.limits.ConnectionSlot;
 import io.keyflow.query.limits.ConnectionSlot.Rank;
@@ -12,7 +13,9 @@ import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.socket.ChannelInputShutdownEvent;
 import java.net.InetSocketAddress;
+import java.util.ArrayDeque;
 import java.util.Objects;
+import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -27,12 +30,18 @@ import org.jspecify.annotations.Nullable;
  * therefore takes bounded memory. A reply from the {@link ReadPool} is sent one chunk per turn, so
  * its size delays no other connection.
  *
+ * <p>A read that {@linkplain ConnectionWaits waits} suspends the turns too, unless the client
+ * accepts its reply out of order. Then it is <em>detached</em>, and later requests pass it.
+ *
  * <p>While a connection has both requests and {@linkplain PushQueue pushes}, they alternate by
  * turns.
  *
  * <p>Thread ownership: confined to the channel's event loop.
  */
 public abstract class ScheduledConnection extends ChannelInboundHandlerAdapter {
+  private record DetachedReply(long id, ReadReply reply) {}
+
+  private static final int MAX_STARTED_READ_COUNT = 1024;
   private static final int MAX_TURN_QUERY_COUNT = 128;
   private static final int MAX_TURN_REPLY_BYTES = 48 * 1024;
   private static final long MAX_TURN_NANOS = 1_000_000;
@@ -45,12 +54,16 @@ public abstract class ScheduledConnection extends ChannelInboundHandlerAdapter {
   private final ConnectionSlot slot;
   private final @Nullable InputConfirmation confirmation;
 
-  /** The read whose envelope is being sent, and the size of the part that is written. */
-  private @Nullable PooledRead sendingRead;
+  private final Queue<DetachedReply> detachedReplies = new ArrayDeque<>(0);
+  private @Nullable ConnectionWaits waits;
+
+  /** The reply whose envelope is being sent, and the size of the part that is written. */
+  private @Nullable ReadReply sendingReply;
 
   private int sentBytes;
+  private boolean isSendingDetachedReply;
 
-  /** Replies of the pool that the socket has not yet accepted entirely. */
+  /** Deferred replies that the socket has not yet accepted entirely. */
   private int unreleasedReplyCount;
 
   private @Nullable PushQueue pushes;
@@ -70,6 +83,7 @@ public abstract class ScheduledConnection extends ChannelInboundHandlerAdapter {
   private boolean turnQueued;
   private boolean turnRunning;
   private boolean awaitingResult;
+  private boolean awaitingChange;
   private boolean isQuerySuspended;
   private boolean inputShutDown;
   private boolean closing;
@@ -93,6 +107,24 @@ public abstract class ScheduledConnection extends ChannelInboundHandlerAdapter {
 
   /** Writes a part of the envelope. After the last part, also writes the end of the reply. */
   protected abstract void writeEnvelopeChunk(byte[] envelope, int offset, int length);
+
+  /** Adds up to {@code maxCount} queries of the consecutive reads after that of {@code query}. */
+  protected void collectLaterQueries(Query query, QueryBatch batch, int maxCount) {}
+
+  /** Returns whether the client accepts the reply to {@code query} out of order. */
+  protected boolean canDetachRead(Query query) {
+    return false;
+  }
+
+  /** Consumes the request of a query that {@link #canDetachRead}, and announces its reply. */
+  protected void detachRead(Query query, long id) {
+    throw new UnsupportedOperationException();
+  }
+
+  /** Writes the reply that {@link #detachRead} has announced, up to the envelope, if any. */
+  protected void startDetachedReply(Query query, long id, DeferredResult result) {
+    throw new UnsupportedOperationException();
+  }
 
   protected abstract void flushReplies();
 
@@ -123,10 +155,15 @@ public abstract class ScheduledConnection extends ChannelInboundHandlerAdapter {
   @Override
   public void channelInactive(ChannelHandlerContext context) {
     closing = true;
-    if (sendingRead != null) {
-      scheduler.getPool().releaseReply(sendingRead);
-      sendingRead = null;
+    if (sendingReply != null) {
+      sendingReply.releaseAction().run();
+      sendingReply = null;
     }
+    if (waits != null) {
+      waits.cancelReads();
+    }
+    detachedReplies.forEach(detached -> detached.reply.releaseAction().run());
+    detachedReplies.clear();
   }
 
   @Override
@@ -189,8 +226,9 @@ public abstract class ScheduledConnection extends ChannelInboundHandlerAdapter {
 
   /**
    * Executes the query of the next request. If this returns false or throws {@link
-   * ReadAbandonedError}, the result is passed to {@link #startDeferredReply} later. Only a query
-   * that waits for a witness or its key group has no result: a later turn executes it again.
+   * ReadAbandonedError}, the result is passed to {@link #startDeferredReply} later, unless the
+   * query has been passed to {@link #detachRead}. Only a query that waits for a witness or its key
+   * group has no result: a later turn executes it again.
    */
   protected final boolean tryExecuteQuery(Query query, long waitStartNanos) {
     QueryExecutor executor = getExecutor();
@@ -223,36 +261,124 @@ public abstract class ScheduledConnection extends ChannelInboundHandlerAdapter {
 
   /**
    * The next turn repeats the read-ahead of the queries that this turn did not reach, so a turn
-   * that ended early limits it to twice its own read count.
+   * that ended early limits it to twice its own read count. A wait does not, because the read-ahead
+   * also starts the loads of cold keys.
    */
   private void adaptReadAhead() {
-    int minCount = awaitingResult || isTurnOver() ? 1 : maxReadAheadCount;
+    int minCount = (awaitingResult && !awaitingChange) || isTurnOver() ? 1 : maxReadAheadCount;
     maxReadAheadCount = Math.clamp(2L * turnReadCount, minCount, MAX_TURN_QUERY_COUNT);
   }
 
   private boolean tryRead(Query query, long waitStartNanos, boolean isLeaseConfirmed) {
     turnReadCount++;
     QueryExecutor executor = getExecutor();
+    long startNanos =
+        waits == null
+            ? executor.getClockNanos()
+            : waits.continueRead(query, executor.getClockNanos());
     if (executor.tryExecuteQuery(query, waitStartNanos, isLeaseConfirmed)) {
       return true;
     }
-    ReadPool pool = scheduler.getPool();
-    CompletableFuture<?> load = executor.getPendingLoad();
-    if (load != null) {
-      awaitRead(pool.submitPendingRead(query, load));
-    } else if (executor.hasExceededSize()) {
-      awaitRead(pool.submitOversizedRead(query));
+    ReadWait wait = executor.getWait();
+    if (wait == null) {
+      awaitRead(scheduler.getPool().submitRead(query, executor.hasExceededSize(), waitStartNanos));
     } else {
-      awaitRead(pool.submitSlowRead(query, waitStartNanos));
+      awaitChange(query, wait, startNanos);
+      if (awaitingChange && query.getOptions().hasConditions()) {
+        startLaterReads(query);
+      }
     }
     return false;
   }
 
-  final void awaitRead(PooledRead read) {
+  private void awaitRead(PooledRead read) {
+    long startNanos = System.nanoTime();
     awaitResult(
         read.result,
-        result -> startReply(read, result),
+        result -> {
+          ReadWait wait = result.getWait();
+          if (wait == null) {
+            startReply(ReadReply.ofPooledRead(read, scheduler.getPool()));
+          } else {
+            awaitChange(read.query, wait, startNanos);
+          }
+        },
         () -> scheduler.getPool().releaseReply(read));
+  }
+
+  /** Continues with the read in which this connection's turn has stalled. */
+  final void adoptStalledRead(PooledRead read) {
+    if (awaitingChange) {
+      // It ran ahead of its turn, in which it runs again.
+      var _ = read.result.thenRun(() -> scheduler.getPool().releaseReply(read));
+    } else {
+      awaitRead(read);
+    }
+  }
+
+  private void awaitChange(Query query, ReadWait wait, long startNanos) {
+    if (turnPushes == null && canDetachRead(query)) {
+      slot.setBusy(true);
+      detachRead(query, getWaits().awaitReply(query, wait, startNanos, this::addDetachedReply));
+      return;
+    }
+    var result = new CompletableFuture<ReadReply>();
+    awaitingChange = true;
+    awaitResult(result, this::startReply, () -> result.resultNow().releaseAction().run());
+    var _ = getWaits().awaitReply(query, wait, startNanos, (reply, _) -> result.complete(reply));
+  }
+
+  /** A read with both conditions waits twice, so the reads behind it must run again. */
+  private void startLaterReads(Query query) {
+    ConnectionWaits present = getWaits();
+    if (query.getOptions().isSaved() && !query.getOptions().positions().isEmpty()) {
+      present.discardStartedReads();
+    }
+    if (turnPushes == null && !present.hasStartedReads()) {
+      var batch = new QueryBatch();
+      collectLaterQueries(query, batch, MAX_STARTED_READ_COUNT);
+      present.startReads(query, batch, getExecutor(), this::isTurnOver);
+    }
+  }
+
+  private ConnectionWaits getWaits() {
+    if (waits == null) {
+      waits =
+          new ConnectionWaits(
+              scheduler.getWaitingReads(),
+              scheduler.getPool().getWaitBudget(),
+              channel.eventLoop());
+    }
+    return waits;
+  }
+
+  private void addDetachedReply(ReadReply reply, long id) {
+    detachedReplies.add(new DetachedReply(id, reply));
+    slot.setBusy(awaitingResult || hasDetachedReads());
+    requestTurn(false);
+  }
+
+  private boolean hasDetachedReads() {
+    return waits != null && waits.hasWaitingReads();
+  }
+
+  private void sendDetachedReplies() {
+    while (!detachedReplies.isEmpty() && canAnswer() && !isTurnOver()) {
+      DetachedReply detached = detachedReplies.remove();
+      ReadReply reply = detached.reply;
+      startDetachedReply(reply.query(), detached.id, reply.result());
+      byte[] envelope = reply.result().getEnvelope();
+      isSendingDetachedReply = true;
+      if (envelope.length > REPLY_CHUNK_BYTES) {
+        startEnvelope(reply);
+        return;
+      }
+      if (reply.result().isAnswer()) {
+        writeEnvelopeChunk(envelope, 0, envelope.length);
+      }
+      isSendingDetachedReply = false;
+      reply.releaseAction().run();
+    }
   }
 
   /** Suspends the turns until {@code consumer} has received {@code result} on the event loop. */
@@ -285,19 +411,19 @@ public abstract class ScheduledConnection extends ChannelInboundHandlerAdapter {
   }
 
   protected final boolean canAnswer() {
-    return canTakeTurn() && sendingRead == null;
+    return canTakeTurn() && sendingReply == null;
   }
 
   /** Returns whether the envelope that is being sent belongs to a push. */
   protected final boolean isPushTurn() {
-    return turnPushes != null;
+    return turnPushes != null || isSendingDetachedReply;
   }
 
   protected final boolean isSendingEnvelope() {
-    return sendingRead != null;
+    return sendingReply != null;
   }
 
-  /** Returns whether a reply of the pool holds memory until the client reads it. */
+  /** Returns whether a deferred reply holds memory until the client reads it. */
   protected final boolean hasUnreleasedReply() {
     return unreleasedReplyCount > 0;
   }
@@ -318,12 +444,13 @@ public abstract class ScheduledConnection extends ChannelInboundHandlerAdapter {
     turnStartCostNanos = getExecutor().getReadCostNanos();
     turnReadCount = 0;
     try {
+      sendDetachedReplies();
       if (turnRunning && !closing && turnPushes != null) {
         sendPushes(turnPushes, batch);
       } else if (turnRunning && !closing) {
         mayHaveRequest = answerRequests(batch, waitStartNanos) || awaitingResult;
-      } else if (sendingRead != null && canTakeTurn()) {
-        sendNextChunk(sendingRead);
+      } else if (sendingReply != null && canTakeTurn()) {
+        sendNextChunk(sendingReply);
       }
       adaptReadAhead();
     } catch (ReadAbandonedError e) {
@@ -335,7 +462,7 @@ public abstract class ScheduledConnection extends ChannelInboundHandlerAdapter {
 
   final void finishTurn() {
     if (!closing) {
-      if (inputShutDown && !mayHaveRequest) {
+      if (inputShutDown && !mayHaveRequest && sendingReply == null) {
         closeAfterReplies();
       } else {
         flushReplies();
@@ -390,43 +517,52 @@ public abstract class ScheduledConnection extends ChannelInboundHandlerAdapter {
 
   private <T> void resumeTurns(T result, Consumer<T> consumer, Runnable discardListener) {
     awaitingResult = false;
+    awaitingChange = false;
     slot.recordActivity(Rank.HAS_REQUESTED, System.nanoTime());
-    slot.setBusy(false);
+    slot.setBusy(hasDetachedReads());
     if (closing) {
       discardListener.run();
     } else {
       consumer.accept(result);
       flushReplies();
-      updateFlowControl(sendingRead != null || hasBacklog());
+      updateFlowControl(sendingReply != null || hasBacklog());
     }
   }
 
-  private void startReply(PooledRead read, DeferredResult result) {
+  private void startReply(ReadReply reply) {
+    DeferredResult result = reply.result();
     if (turnPushes != null && !turnPushes.startDeferredPush(result)) {
-      scheduler.getPool().releaseReply(read);
+      reply.releaseAction().run();
       return;
     }
     if (result.isAnswer()) {
-      sendingRead = read;
-      sentBytes = 0;
-      unreleasedReplyCount++;
+      startEnvelope(reply);
+    } else {
+      reply.releaseAction().run();
     }
     if (turnPushes == null) {
-      startDeferredReply(read.query, result);
+      startDeferredReply(reply.query(), result);
     }
-    if (sendingRead != null) {
-      sendNextChunk(sendingRead);
+    if (sendingReply != null) {
+      sendNextChunk(sendingReply);
     }
   }
 
-  private void sendNextChunk(PooledRead read) {
-    byte[] envelope = read.result.resultNow().getEnvelope();
+  private void startEnvelope(ReadReply reply) {
+    sendingReply = reply;
+    sentBytes = 0;
+    unreleasedReplyCount++;
+  }
+
+  private void sendNextChunk(ReadReply reply) {
+    byte[] envelope = reply.result().getEnvelope();
     int length = Math.min(REPLY_CHUNK_BYTES, envelope.length - sentBytes);
     slot.recordActivity(Rank.HAS_READ_STATE, System.nanoTime());
     writeEnvelopeChunk(envelope, sentBytes, length);
     sentBytes += length;
     if (sentBytes == envelope.length) {
-      sendingRead = null;
+      sendingReply = null;
+      isSendingDetachedReply = false;
       flushReplies();
       var _ =
           channel
@@ -434,7 +570,7 @@ public abstract class ScheduledConnection extends ChannelInboundHandlerAdapter {
               .addListener(
                   _ -> {
                     unreleasedReplyCount--;
-                    scheduler.getPool().releaseReply(read);
+                    reply.releaseAction().run();
                   });
     }
   }
@@ -447,7 +583,9 @@ public abstract class ScheduledConnection extends ChannelInboundHandlerAdapter {
   }
 
   private void requestTurn(boolean isBulk) {
-    if ((mayHaveRequest || sendingRead != null || hasPush()) && !turnQueued && canTakeTurn()) {
+    if ((mayHaveRequest || sendingReply != null || hasPush() || !detachedReplies.isEmpty())
+        && !turnQueued
+        && canTakeTurn()) {
       turnQueued = true;
       scheduler.requestTurn(this, isBulk);
     }

@@ -83,7 +83,8 @@ final class StateEndpoint {
       case REDIRECTED ->
           Responses.from(
               ApiResponse.ofRedirect(policy.getScheme(), result.getOwner().httpAddress(), uri));
-      case RECOVERING, ISOLATED, OVERLOADED -> Responses.fromError(503, result.getErrorMessage());
+      case RECOVERING, ISOLATED, OVERLOADED, PENDING ->
+          Responses.fromError(503, result.getErrorMessage());
       case INVALID -> Responses.fromError(400, result.getErrorMessage());
       case FAILED -> Responses.fromError(500, result.getErrorMessage());
       case FOUND, ABSENT -> throw new IllegalArgumentException("The query has an answer");

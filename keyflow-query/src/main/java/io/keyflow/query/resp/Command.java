@@ -22,6 +22,7 @@ enum Command {
   KF_LOCATIONS(1, 1, 0),
   KF_COORDINATORS(1, 1, 0),
   KF_RECORDS(1, 1, 0),
+  KF_UNORDERED(1, 1, 0),
   PING(1, 2, 0),
   CLUSTER(2, 3, 0),
   HELLO(1, 7, 0),

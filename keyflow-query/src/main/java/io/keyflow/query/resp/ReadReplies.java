@@ -28,7 +28,8 @@ final class ReadReplies {
               query.getKeyGroup()
                   + " "
                   + TopologyEncoder.formatAddress(result.getOwner().respAddress()));
-      case RECOVERING, OVERLOADED -> writer.writeError("TRYAGAIN", result.getErrorMessage());
+      case RECOVERING, OVERLOADED, PENDING ->
+          writer.writeError("TRYAGAIN", result.getErrorMessage());
       case ISOLATED -> writer.writeError("CLUSTERDOWN", result.getErrorMessage());
       case INVALID, FAILED -> writer.writeError("ERR", result.getErrorMessage());
       case FOUND, ABSENT -> throw new IllegalArgumentException("The query has an answer");
@@ -37,7 +38,7 @@ final class ReadReplies {
 
   private static void writeStatus(NodeStatus status, Outcome outcome, RespWriter writer) {
     NodeStatus reported =
-        outcome == Outcome.OVERLOADED && status.hasTable()
+        (outcome == Outcome.OVERLOADED || outcome == Outcome.PENDING) && status.hasTable()
             ? new NodeStatus(NodeStatus.State.OVERLOADED, status.epoch(), status.clusterId())
             : status;
     writer.writeSimpleString(reported.toString());

@@ -2,9 +2,11 @@ package io.keyflow.query.resp;
 
 import io.keyflow.query.execution.ConnectionScheduler;
 import io.keyflow.query.execution.DeferredResult;
+import io.keyflow.query.execution.Outcome;
 import io.keyflow.query.execution.Query;
 import io.keyflow.query.execution.QueryBatch;
 import io.keyflow.query.execution.QueryExecutor;
+import io.keyflow.query.execution.QueryResult;
 import io.keyflow.query.execution.ReadPool;
 import io.keyflow.query.execution.ScheduledConnection;
 import io.keyflow.query.limits.BufferBudget;
@@ -55,6 +57,7 @@ final class RespConnection extends ScheduledConnection
 
   private byte @Nullable [] pushBeforeRead;
   private boolean isFlushScheduled;
+  private boolean acceptsUnorderedReplies;
   private @Nullable SubscriptionCommands subscriptions;
   private @Nullable MultiKeyRead multiKeyRead;
   private long checkedActivityNanos;
@@ -183,6 +186,11 @@ final class RespConnection extends ScheduledConnection
     pushBeforeRead = push;
   }
 
+  /** {@code KF.UNORDERED}. */
+  void acceptUnorderedReplies() {
+    acceptsUnorderedReplies = true;
+  }
+
   /** Starts the {@code MGET} or {@code EXISTS} that is being dispatched. */
   void startMultiKeyRead(Command command) {
     sendPushBeforeRead();
@@ -240,10 +248,58 @@ final class RespConnection extends ScheduledConnection
       return;
     }
     input.skipBytes(query.getRequestBytes());
+    startReadReply(query, result);
+  }
+
+  @Override
+  protected void collectLaterQueries(Query query, QueryBatch batch, int maxCount) {
+    int startPosition = input.readerIndex();
+    input.skipBytes(query.getRequestBytes());
+    try {
+      boolean isRead = true;
+      while (isRead && batch.getSize() < maxCount) {
+        isRead = request.parse(input) && collectQuery(batch);
+      }
+    } catch (RespProtocolException _) {
+      // answerRequests reports it after the replies to the preceding requests.
+    }
+    input.readerIndex(startPosition);
+  }
+
+  @Override
+  protected boolean canDetachRead(Query query) {
+    return acceptsUnorderedReplies
+        && multiKeyRead == null
+        && query.expectsStatus()
+        && writer.isResp3();
+  }
+
+  @Override
+  protected void detachRead(Query query, long id) {
+    writer.writeInteger(id);
+    input.skipBytes(query.getRequestBytes());
+    nextQueryIndex++;
+  }
+
+  @Override
+  protected void startDetachedReply(Query query, long id, DeferredResult result) {
+    writer.startPush(3).writeBulkString("kf.reply").writeBulkString(Long.toString(id));
+    startReadReply(query, result);
+  }
+
+  private void writeNonAnswer(Query query, QueryResult result) {
+    if (result.getOutcome() == Outcome.PENDING && canDetachRead(query)) {
+      writer.writeError("PENDING", result.getErrorMessage());
+    } else {
+      ReadReplies.writeNonAnswer(query, result, getExecutor().getNodeStatus(), writer);
+    }
+  }
+
+  private void startReadReply(Query query, DeferredResult result) {
     if (result.isAnswer()) {
       writer.startBulkString(result.getEnvelope().length);
     } else {
-      ReadReplies.writeNonAnswer(query, result, getExecutor().getNodeStatus(), writer);
+      writeNonAnswer(query, result);
     }
   }
 
@@ -314,7 +370,7 @@ final class RespConnection extends ScheduledConnection
     if (executor.isAnswer()) {
       writer.writeEnvelope(executor.getEnvelope());
     } else {
-      ReadReplies.writeNonAnswer(query, executor, executor.getNodeStatus(), writer);
+      writeNonAnswer(query, executor);
     }
     input.skipBytes(query.getRequestBytes());
     nextQueryIndex++;

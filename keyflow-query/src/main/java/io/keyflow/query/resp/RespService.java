@@ -119,6 +119,10 @@ public final class RespService {
         case KF_LOCATIONS -> clusterCommands.executeLocations(writer);
         case KF_COORDINATORS -> clusterCommands.executeCoordinators(writer);
         case KF_RECORDS -> writer.writeBulkString(String.join(" ", jobRecords.get()));
+        case KF_UNORDERED -> {
+          connection.acceptUnorderedReplies();
+          writer.writeSimpleString("OK");
+        }
         case CLUSTER -> clusterCommands.executeCluster(request, writer);
         case PING -> session.executePing(request, connection.isInResp2SubscriberMode());
         case ECHO -> writer.writeArgument(request, 1);

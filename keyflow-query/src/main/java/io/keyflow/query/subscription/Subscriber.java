@@ -184,7 +184,7 @@ public final class Subscriber implements PushQueue {
         return subscription.recordAnswer(result);
       }
       case REDIRECTED, ISOLATED -> endSubscription(subscription);
-      case RECOVERING, OVERLOADED -> registry.retryLater(subscription);
+      case RECOVERING, OVERLOADED, PENDING -> registry.retryLater(subscription);
       case INVALID, FAILED -> {
         registry.retryAfterFailure(subscription);
         if (subscription.recordFailure()) {

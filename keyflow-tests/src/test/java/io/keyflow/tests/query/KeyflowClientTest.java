@@ -11,6 +11,7 @@ import io.keyflow.client.KeyflowException;
 import io.keyflow.client.QueryTimeoutException;
 import io.keyflow.client.StateView;
 import io.keyflow.query.FakeNode;
+import io.keyflow.query.FakeWait;
 import io.keyflow.routing.Endpoint;
 import io.keyflow.routing.LocationTable;
 import java.io.IOException;
@@ -58,6 +59,34 @@ class KeyflowClientTest {
         .containsExactly(1L, 42L, 5L);
     assertThat(client.getRawView("length").get("").getValue()).contains("{\"key_length\":0}");
     assertThat(view.get("absent").getValue()).isEmpty();
+  }
+
+  @Test
+  void answersOtherReadsWhileManyWaitOnTheSameWorker() {
+    List.of(coordinator, first)
+        .forEach(node -> node.setTable(FakeNode.createTable("cluster", 2, first)));
+    var wait = new FakeWait(first, "\"");
+    var waiting = view.after("scans", 3, 17).saved().getAllAsync(KEYS, Duration.ofMinutes(1));
+    await().atMost(Duration.ofMinutes(1)).until(() -> wait.getWaitingKeyCount() == KEYS.size());
+
+    assertThat(view.get("bar").getValue()).contains(new Length(3));
+    assertThat(waiting).isNotDone();
+    wait.endWait();
+
+    assertThat(waiting.join()).extracting(Answer::getKey).isEqualTo(KEYS);
+    assertThat(first.getLatestOptions().isSaved()).isTrue();
+    assertThat(first.getLatestOptions().positions()).hasToString("[scans:3:17]");
+  }
+
+  @Test
+  void retriesAWaitUntilItsOwnTimeoutAndNamesTheCondition() {
+    List.of(first, second).forEach(node -> new FakeWait(node, "w"));
+    view.getAll(KEYS);
+    StateView<Length> saved = view.saved().withParameter("timeout_ms", "0");
+
+    assertThatThrownBy(() -> saved.get("w", Duration.ofSeconds(2)))
+        .isInstanceOf(QueryTimeoutException.class)
+        .hasMessageContaining("the test's condition");
   }
 
   @Test

@@ -1,0 +1,154 @@
+package io.keyflow.query;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import io.keyflow.query.backend.ReadPendingException;
+import io.keyflow.runtime.security.NodeSecurity;
+import java.io.IOException;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Reads that wait for a position or a saved checkpoint (Q5, Q6). */
+class WaitingReadTest {
+  private static final String SAVED = "?isolation=saved&timeout_ms=60000";
+
+  @AutoClose
+  private final FakeNode node =
+      new FakeNode(
+          Map.of("thread-count", "1", "max-queue-delay", "1m", "max-buffered-size", "1MiB"),
+          NodeSecurity.DISABLED);
+
+  private final FakeWait wait = new FakeWait(node, "w");
+  @AutoClose private RawConnection connection;
+
+  @BeforeEach
+  void connect() throws IOException {
+    connection = new RawConnection(node.getAddress().getRespEndpoint());
+  }
+
+  @Test
+  void startsTheWaitsOfAPipelineTogetherAndRepliesInOrder() throws IOException {
+    connection.sendBytes(
+        IntStream.range(0, 20)
+            .mapToObj(index -> "HGET w%d %s\nGET k%d\n".formatted(index, SAVED, index))
+            .collect(Collectors.joining()));
+    await().until(() -> wait.getWaitingKeyCount() > 1);
+
+    wait.endWait();
+
+    for (int index = 0; index < 20; index++) {
+      assertThat(connection.readReply()).startsWith("{\"key\":\"w" + index + "\"");
+      assertThat(connection.readReply()).startsWith("{\"key\":\"k" + index + "\"");
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"length", "large"})
+  void answersLaterReadsFirstIfTheClientAcceptsThat(String view) throws IOException {
+    acceptUnorderedReplies(connection);
+
+    assertThat(connection.executeCommand("KF.GET", "w", view + SAVED, "cluster")).isEqualTo(":1");
+    assertThat(connection.executeCommand("KF.GET", "k", "", "cluster")).contains("key_length");
+    wait.endWait();
+
+    assertThat(connection.readReply()).startsWith(">[kf.reply, 1, {\"key\":\"w\"").endsWith("}]");
+    assertThat(connection.executeCommand("PING")).isEqualTo("+PONG");
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 30})
+  void refusesAtTheDeadline(int timeoutMillis) throws IOException {
+    String options = "?after=s:0:1&timeout_ms=" + timeoutMillis;
+
+    assertThat(connection.executeCommand("HGET", "w", options))
+        .isEqualTo("-TRYAGAIN The read has waited in vain for the test's condition. Retry.");
+    try (var http = new RawConnection(node.getAddress().getHttpEndpoint())) {
+      assertThat(http.executeHttp("GET /v1/state/length/w" + options))
+          .startsWith("HTTP/1.1 503")
+          .containsIgnoringCase("retry-after");
+    }
+    acceptUnorderedReplies(connection);
+    assertThat(connection.executeCommand("KF.GET", "w", options, "cluster")).startsWith(":");
+    assertThat(connection.readReply()).contains("-PENDING The read has waited in vain");
+  }
+
+  @Test
+  void redirectsAsSoonAsTheKeyHasAnotherOwner() throws IOException {
+    try (var other = new FakeNode()) {
+      connection.sendBytes("HGET w " + SAVED + "\n");
+      await().until(() -> wait.getWaitingKeyCount() == 1);
+
+      node.setTable(FakeNode.createTable("cluster", 2, other));
+
+      assertThat(connection.readReply()).startsWith("-MOVED");
+    }
+  }
+
+  @Test
+  void boundsTheWaitingReadsAndFreesThoseOfAClosedConnection() throws IOException {
+    try (var flooding = new RawConnection(node.getAddress().getRespEndpoint())) {
+      acceptUnorderedReplies(flooding);
+      int acceptedCount = 0;
+      while (flooding.executeCommand("KF.GET", "w", SAVED, "cluster").startsWith(":")) {
+        assertThat(++acceptedCount).isLessThan(1_000);
+      }
+      assertThat(connection.executeCommand("HGET", "w", SAVED)).contains("max-buffered-size");
+
+      var load = new CompletableFuture<Void>();
+      node.setReadListener(
+          key -> {
+            if (key.startsWith("w")) {
+              throw new ReadPendingException(wait);
+            } else if (load.complete(null)) {
+              throw new ReadPendingException(load);
+            }
+          });
+      assertThat(connection.executeCommand("GET", "cold")).contains("key_length");
+    }
+
+    await()
+        .until(
+            () ->
+                connection
+                    .executeCommand("HGET", "w", "?isolation=saved&timeout_ms=20")
+                    .contains("in vain"));
+  }
+
+  @Test
+  void keepsTheEventLoopRunningIfAViewStallsAheadOfItsTurnOrAfterItsWait() throws IOException {
+    var release = new CompletableFuture<Void>();
+    node.setReadListener(
+        key -> {
+          if (key.equals("w") && wait.findPendingChange() != null) {
+            throw new ReadPendingException(wait);
+          } else if (!key.equals("other")) {
+            release.join();
+          }
+        });
+    connection.sendBytes("HGET w %s\nHGET ahead %s\n".formatted(SAVED, SAVED));
+
+    try (var other = new RawConnection(node.getAddress().getRespEndpoint())) {
+      for (Runnable step : List.<Runnable>of(wait::endWait, () -> release.complete(null))) {
+        assertThat(other.executeCommand("HGET", "other", "large")).startsWith("{");
+        step.run();
+      }
+    }
+
+    assertThat(connection.readReply()).startsWith("{\"key\":\"w\"");
+    assertThat(connection.readReply()).startsWith("{\"key\":\"ahead\"");
+  }
+
+  private static void acceptUnorderedReplies(RawConnection target) throws IOException {
+    target.executeCommand("HELLO", "3");
+    assertThat(target.executeCommand("KF.UNORDERED")).isEqualTo("+OK");
+  }
+}
