@@ -163,7 +163,7 @@ final class OperatorDriver implements AutoCloseable {
     return KeyGroups.getKeyGroup(key, offset, length) % KEY_GROUP_COUNT;
   }
 
-  private static <O> OperatorOutput<O> createOutput() {
+  static <O> OperatorOutput<O> createOutput() {
     return new OperatorOutput<O>() {
       @Override
       public void emit(O value, RecordMetadata metadata) {
