@@ -111,7 +111,8 @@ class SortedMapViewTest {
   void cursorKeepsBoundsOfFirstField() {
     var parameters =
         new HashMap<>(
-            Map.of("from", "1970-01-01T00:00:02Z", "to", "1970-01-01T01:00:09+01:00", "limit", "3"));
+            Map.of(
+                "from", "1970-01-01T00:00:02Z", "to", "1970-01-01T01:00:09+01:00", "limit", "3"));
 
     assertThat(readPages(parameters)).isEqualTo(listNumbers(4, 17));
     parameters.put("order", "desc");
@@ -229,7 +230,8 @@ class SortedMapViewTest {
 
   @Test
   void keepsEntriesWhenKeyFieldIsWidenedAndRenamed() {
-    var widened = new SortedMapStateDescriptor<>("parcels", Codecs.of(Widened.class), Codecs.STRING);
+    var widened =
+        new SortedMapStateDescriptor<>("parcels", Codecs.of(Widened.class), Codecs.STRING);
     Job job =
         builder ->
             builder

@@ -151,8 +151,15 @@ class SortKeyFormatTest {
 
     assertThat(HexFormat.of().formatHex(stored))
         .isEqualTo(
-            "8101" + "7dfed4" + "883ff0000000000000" + "7f7efececdcaff" + "628000e900"
-                + "0001070000" + "00000000000000010000000000000002" + "8201008101" + "80");
+            "8101"
+                + "7dfed4"
+                + "883ff0000000000000"
+                + "7f7efececdcaff"
+                + "628000e900"
+                + "0001070000"
+                + "00000000000000010000000000000002"
+                + "8201008101"
+                + "80");
     assertThat(decodeKey(codec, stored)).usingRecursiveComparison().isEqualTo(key);
   }
 
@@ -172,7 +179,8 @@ class SortKeyFormatTest {
     Codec<T> codec = Codecs.of(type);
     var random = new Random(1);
     List<T> values =
-        Stream.concat(Stream.generate(() -> generator.apply(random)).limit(2_000), Stream.of(edgeCases))
+        Stream.concat(
+                Stream.generate(() -> generator.apply(random)).limit(2_000), Stream.of(edgeCases))
             .sorted()
             .toList();
     T previous = values.getFirst();

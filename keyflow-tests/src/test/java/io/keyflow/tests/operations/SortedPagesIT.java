@@ -55,7 +55,8 @@ class SortedPagesIT {
       job.readJson("events", Long.class)
           .keyBy(Codecs.LONG, _ -> "F")
           .process(
-              "numbers", (Long number, KeyedContext<Void> key) -> key.get(NUMBERS).put(number, true))
+              "numbers",
+              (Long number, KeyedContext<Void> key) -> key.get(NUMBERS).put(number, true))
           .withState(NUMBERS)
           .withPagedView("numbers", NUMBERS, 50, Codecs.LONG, (number, _) -> number)
           .withView(
