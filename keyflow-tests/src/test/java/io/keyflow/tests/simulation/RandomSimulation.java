@@ -27,6 +27,9 @@ import java.util.random.RandomGenerator;
  * @param workerCount 0 to let the seed choose a small cluster
  */
 public record RandomSimulation(long seed, int workerCount) {
+  /** From this seed to {@link #FIRST_DEPLOYMENT_SEED}, savepoints are frequent. */
+  public static final int FIRST_SAVEPOINT_SEED = 999_000_000;
+
   /** From this seed on, an operator also deploys changed jobs. */
   public static final int FIRST_DEPLOYMENT_SEED = 1_000_000_000;
 
@@ -41,6 +44,7 @@ public record RandomSimulation(long seed, int workerCount) {
       long switchedHandoffCount,
       long voterChangeCount,
       long checkpointCount,
+      long requestedSavepointCount,
       long savepointCount,
       long answerCount,
       long earlyAnswerCount,
@@ -50,7 +54,7 @@ public record RandomSimulation(long seed, int workerCount) {
       Map<TimeChecker.Case, Long> timeCounts,
       Map<DeploymentChecker.Case, Long> deploymentCounts) {
     static final Coverage NONE =
-        new Coverage(0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, Map.of(), Map.of(), Map.of());
+        new Coverage(0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, Map.of(), Map.of(), Map.of());
 
     Coverage add(Coverage other) {
       return new Coverage(
@@ -61,6 +65,7 @@ public record RandomSimulation(long seed, int workerCount) {
           switchedHandoffCount + other.switchedHandoffCount,
           voterChangeCount + other.voterChangeCount,
           checkpointCount + other.checkpointCount,
+          requestedSavepointCount + other.requestedSavepointCount,
           savepointCount + other.savepointCount,
           answerCount + other.answerCount,
           earlyAnswerCount + other.earlyAnswerCount,
@@ -89,6 +94,9 @@ public record RandomSimulation(long seed, int workerCount) {
         driver.waitUntilServing(1);
       }
       var schedule = new FaultSchedule(cluster, hasFrequentMoves());
+      if (seed >= FIRST_SAVEPOINT_SEED && seed < FIRST_DEPLOYMENT_SEED) {
+        schedule.addSavepoints();
+      }
       if (seed % 11 > 8) {
         schedule.startMemberChanges();
       }
@@ -109,6 +117,7 @@ public record RandomSimulation(long seed, int workerCount) {
           cluster.getEventCount("handoff_switched"),
           cluster.getMetadata().getCoordinators().getId(),
           cluster.getCheckpointChecker().getCompletedCount(),
+          cluster.getCheckpointChecker().getRequestedSavepointCount(),
           cluster.getCheckpointChecker().getSavepointCount(),
           cluster.getAnswerChecker().getAnswerCount(),
           cluster.getAnswerChecker().getEarlyAnswerCount(),

@@ -17,11 +17,6 @@ import org.junit.jupiter.api.Test;
 class RandomSimulationTest {
   private static final int SEED_COUNT = 2_000;
 
-  /**
-   * Further seeds, which keep the rarest cases above the minimum counts for {@link #SEED_COUNT}.
-   */
-  private static final int EXTRA_SEED_COUNT = 100;
-
   private static final int SHORT_SEED_COUNT = 50;
 
   @Test
@@ -32,7 +27,7 @@ class RandomSimulationTest {
   @Test
   @Tag("long")
   void keepsEveryInvariantUnderRandomFaults() {
-    RandomSimulation.Coverage coverage = verifySeeds(SEED_COUNT + EXTRA_SEED_COUNT);
+    RandomSimulation.Coverage coverage = verifySeeds(SEED_COUNT);
 
     assertThat(coverage.attemptCount()).isGreaterThan(5L * SEED_COUNT / 2);
     assertThat(coverage.switchedHandoffCount()).isGreaterThan(5L * SEED_COUNT / 2);
@@ -40,7 +35,7 @@ class RandomSimulationTest {
         .as("interrupted handoffs")
         .isGreaterThan(SEED_COUNT / 5);
     assertThat(coverage.voterChangeCount()).isGreaterThan(SEED_COUNT / 4);
-    assertThat(coverage.savepointCount()).isGreaterThan(SEED_COUNT / 10);
+    assertSavepointsComplete(coverage);
     assertThat(coverage.earlyAnswerCount()).isGreaterThan(SEED_COUNT);
     assertReplicationCoverage(coverage.replicationCounts());
     for (TimeChecker.Case timeCase : TimeChecker.Case.values()) {
@@ -48,6 +43,28 @@ class RandomSimulationTest {
           .as(timeCase.name())
           .isGreaterThan(SEED_COUNT / 2);
     }
+  }
+
+  @Test
+  @Tag("long")
+  void keepsEveryInvariantAcrossSavepoints() {
+    Queue<String> failures = new ConcurrentLinkedQueue<>();
+
+    RandomSimulation.Coverage coverage =
+        SimulationMain.runSeeds(
+            RandomSimulation.FIRST_SAVEPOINT_SEED,
+            150,
+            0,
+            failure -> failures.add(failure.getMessage()));
+
+    assertThat(failures).isEmpty();
+    assertThat(coverage.savepointCount()).isGreaterThan(200);
+    assertSavepointsComplete(coverage);
+  }
+
+  /** A failover or a recovery interrupts the others. */
+  private static void assertSavepointsComplete(RandomSimulation.Coverage coverage) {
+    assertThat(coverage.savepointCount()).isGreaterThan(coverage.requestedSavepointCount() * 3 / 4);
   }
 
   @Test

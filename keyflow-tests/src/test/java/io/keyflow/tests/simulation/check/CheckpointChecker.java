@@ -45,6 +45,7 @@ public final class CheckpointChecker {
   private final Map<Long, Long> survivingIdLimits = new HashMap<>();
 
   private CheckpointContent latestContent = CheckpointContent.EMPTY;
+  private int requestedSavepointCount;
   private int savepointCount;
 
   /** A deployment can remove the audit stage, or remove it and add it again. */
@@ -69,6 +70,14 @@ public final class CheckpointChecker {
 
   public boolean isDurable(long checkpointId) {
     return objectNamesByCompletedId.containsKey(checkpointId);
+  }
+
+  public void recordSavepointRequest() {
+    requestedSavepointCount++;
+  }
+
+  public int getRequestedSavepointCount() {
+    return requestedSavepointCount;
   }
 
   public int getSavepointCount() {

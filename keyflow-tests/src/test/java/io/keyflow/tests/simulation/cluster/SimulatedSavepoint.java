@@ -33,6 +33,7 @@ public final class SimulatedSavepoint {
   public CompletableFuture<Manifest> writeSavepoint(boolean stopsJob, Duration copyDelay) {
     SimulatedCoordinator leader = cluster.getLeader();
     long electionCount = cluster.getEventCount("leader_elected");
+    cluster.getCheckpointChecker().recordSavepointRequest();
     return (stopsJob
             ? leader.getOperations().suspendJob()
             : leader.getOperations().takeCheckpoint())

@@ -98,6 +98,12 @@ public final class FaultSchedule {
     }
   }
 
+  /** Makes about a third of the faults of {@link #runFaults} savepoints. */
+  public void addSavepoints() {
+    kinds.add(FaultKind.WRITE_SAVEPOINT);
+    kinds.add(FaultKind.RESTORE_SAVEPOINT);
+  }
+
   /**
    * Lets an operator add and remove coordinators during {@link #runFaults}. Further faults follow
    * the steps of those changes.
