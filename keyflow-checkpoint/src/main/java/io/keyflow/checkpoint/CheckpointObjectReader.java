@@ -31,8 +31,9 @@ public final class CheckpointObjectReader {
 
   private static final int MAX_INDEX_SIZE_BYTES = 256 << 20;
 
+  /** Streams a range of the object, or less if the object ends first. */
   @FunctionalInterface
-  private interface RangeSource {
+  public interface RangeSource {
     InputStream openRange(long offset, long length) throws IOException;
   }
 
@@ -44,7 +45,7 @@ public final class CheckpointObjectReader {
     this((offset, length) -> store.openRange(object.getName(), offset, length), object, null);
   }
 
-  private CheckpointObjectReader(
+  CheckpointObjectReader(
       RangeSource source, CheckpointObject object, @Nullable List<BlockEntry> entries) {
     this.source = source;
     this.entries = entries;

@@ -1,5 +1,7 @@
 package io.keyflow.checkpoint;
 
+import org.jspecify.annotations.Nullable;
+import static java.util.Objects.requireNonNull;
 import io.keyflow.api.codec.ByteWriter;
 import io.keyflow.api.connector.CheckpointStore;
 import io.keyflow.api.connector.ObjectUpload;
@@ -50,6 +52,8 @@ public final class CheckpointObjectWriter implements Closeable {
   private final ChunkCompressor compressor;
   private final CRC32C checksum = new CRC32C();
   private long sizeBytes;
+  private @Nullable ObjectUpload copy;
+  private String copiedObjectName = "";
 
   public CheckpointObjectWriter(CheckpointStore store, String objectName, long checkpointId)
       throws IOException {
@@ -62,6 +66,30 @@ public final class CheckpointObjectWriter implements Closeable {
     this.checkpointId = checkpointId;
     this.upload = upload;
     this.compressor = new ChunkCompressor();
+  }
+
+  /**
+   * Also writes all blocks until {@link #finishCopy} to {@code destination}, as an {@link
+   * ObjectCopy}, and takes ownership of it. Call this method before the first block.
+   *
+   * @param storedObjectName the object in which the blocks reach the store
+   */
+  public void startCopy(ObjectUpload destination, String storedObjectName) {
+    copy = destination;
+    copiedObjectName = storedObjectName;
+  }
+
+  /** Commits the copy with the blocks so far. */
+  public void finishCopy() throws IOException {
+    try (ObjectUpload destination = requireNonNull(copy, "no copy is started")) {
+      copy = null;
+      destination.write(pendingBytes.getArray(), 0, pendingBytes.getPosition());
+      var end = new ByteWriter();
+      end.writeBytes(ObjectIndex.encodeIndex(checkpointId, entries, sizeBytes));
+      end.writeBytes(ObjectCopy.encodeTrailer(copiedObjectName, sizeBytes));
+      destination.write(end.getArray(), 0, end.getPosition());
+      destination.commit();
+    }
   }
 
   /** Appends the only block of {@code keyGroup} of {@code stage}. */
@@ -155,8 +183,10 @@ public final class CheckpointObjectWriter implements Closeable {
   /** Discards the object unless it was committed. */
   @Override
   public void close() throws IOException {
-    compressor.close();
-    upload.close();
+    try (upload;
+        ObjectUpload _ = copy) {
+      compressor.close();
+    }
   }
 
   private void addStateBlock(String stage, int keyGroup, boolean selfContained) {
@@ -220,6 +250,9 @@ public final class CheckpointObjectWriter implements Closeable {
   }
 
   private void flushPendingBytes() throws IOException {
+    if (copy != null) {
+      copy.write(pendingBytes.getArray(), 0, pendingBytes.getPosition());
+    }
     upload.write(pendingBytes.getArray(), 0, pendingBytes.getPosition());
     pendingBytes.reset();
   }

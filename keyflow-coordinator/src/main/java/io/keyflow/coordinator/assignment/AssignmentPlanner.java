@@ -1,5 +1,6 @@
 package io.keyflow.coordinator.assignment;
 
+import io.keyflow.protocol.control.CachedKeyGroups;
 import io.keyflow.coordinator.metadata.ReplicaIndex;
 import io.keyflow.protocol.assignment.AssignmentUpdates;
 import io.keyflow.protocol.assignment.Grid;
@@ -108,19 +109,22 @@ public record AssignmentPlanner(
       List<SplitId> splits,
       Map<String, Set<Long>> excludedReaders) {
     return Promotions.promoteSurvivingBackups(replicas, current, workers)
-        .flatMap(
-            promoted ->
-                planSuccession(promoted, workers, splits, excludedReaders)
-                    .or(
-                        () ->
-                            plan(
-                                promoted,
-                                workers,
-                                splits,
-                                excludedReaders,
-                                Set.of(),
-                                KeyGroupBalancer::distributeKeyGroups)))
-        .filter(this::fitsCapacity);
+        .flatMap(promoted -> planRemainder(promoted, workers, splits, excludedReaders));
+  }
+
+  /**
+   * Like {@link #planRestore}, but a joining worker gets the key groups that its disk has (K12).
+   *
+   * @param cachesByWorker by incarnation
+   * @return empty if no such disk has a lost key group, or the workers lack the capacity
+   */
+  public Optional<Assignment> planCachedRestore(
+      Map<Long, CachedKeyGroups> cachesByWorker,
+      List<WorkerDescriptor> workers,
+      List<SplitId> splits,
+      Map<String, Set<Long>> excludedReaders) {
+    return CachedShares.claimShares(keyGroupCount, current, workers, splits, cachesByWorker)
+        .flatMap(claimed -> planRemainder(claimed, workers, splits, excludedReaders));
   }
 
   /**
@@ -211,6 +215,25 @@ public record AssignmentPlanner(
       }
     }
     return true;
+  }
+
+  /** Places the key groups that none of {@code workers} has in {@code initial}. */
+  private Optional<Assignment> planRemainder(
+      Assignment initial,
+      List<WorkerDescriptor> workers,
+      List<SplitId> splits,
+      Map<String, Set<Long>> excludedReaders) {
+    return planSuccession(initial, workers, splits, excludedReaders)
+        .or(
+            () ->
+                plan(
+                    initial,
+                    workers,
+                    splits,
+                    excludedReaders,
+                    Set.of(),
+                    KeyGroupBalancer::distributeKeyGroups))
+        .filter(this::fitsCapacity);
   }
 
   private Optional<Assignment> planSuccession(

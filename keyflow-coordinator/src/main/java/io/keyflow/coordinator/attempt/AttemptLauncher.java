@@ -1,5 +1,6 @@
 package io.keyflow.coordinator.attempt;
 
+import io.keyflow.protocol.control.CachedKeyGroups;
 import io.keyflow.coordinator.assignment.AssignmentPlanner;
 import io.keyflow.coordinator.balance.LoadMonitor;
 import io.keyflow.coordinator.deployment.JobChange;
@@ -45,7 +46,8 @@ final class AttemptLauncher {
       OwnershipEpoch epoch,
       List<WorkerDescriptor> workers,
       List<SplitId> splits,
-      Map<String, Set<Long>> excludedReaders) {}
+      Map<String, Set<Long>> excludedReaders,
+      Map<Long, CachedKeyGroups> cachesByWorker) {}
 
   private enum PlanKind {
     MOVE,
@@ -153,7 +155,7 @@ final class AttemptLauncher {
                 input.splits(),
                 input.excludedReaders())
             : Optional.empty();
-    return partial.or(
+    return partial.or(() -> planner.planCachedRestore(input.cachesByWorker(), input.workers(), input.splits(), input.excludedReaders())).or(
         () -> planner.planRestore(input.workers(), input.splits(), input.excludedReaders()));
   }
 
@@ -195,11 +197,19 @@ final class AttemptLauncher {
   }
 
   private PlanInput createPlanInput(List<WorkerSession> workers, JobDescriptor job) {
+    Map<Long, CachedKeyGroups> cachesByWorker = new TreeMap<>();
+    for (WorkerSession worker : workers) {
+      CachedKeyGroups cache = worker.getReport().getCachedKeyGroups();
+      if (cache.getClusterId().equals(context.getMetadata().getClusterId())) {
+        cachesByWorker.put(worker.getIncarnation(), cache);
+      }
+    }
     return new PlanInput(
         context.getEpoch(),
         workers.stream().map(WorkerSession::getDescriptor).toList(),
         getSplits(job),
-        sourceAccess.getExcludedIncarnations());
+        sourceAccess.getExcludedIncarnations(),
+        cachesByWorker);
   }
 
   /** Explains why {@link #planAssignment} found no assignment for {@code workers}. */

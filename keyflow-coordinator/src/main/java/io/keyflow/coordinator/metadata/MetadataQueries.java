@@ -73,6 +73,15 @@ public final class MetadataQueries {
         : new CheckpointId(getLatestSnapshot(metadata).getCheckpointId());
   }
 
+  /** Returns an empty string if there is no checkpoint. */
+  public static String getLatestSnapshotManifestName(ClusterMetadata metadata) {
+    if (metadata.getCheckpointsCount() == 0) {
+      return "";
+    }
+    CompletedCheckpoint snapshot = getLatestSnapshot(metadata);
+    return snapshot.getLogged() ? snapshot.getSnapshotManifestName() : snapshot.getManifestName();
+  }
+
   public static Optional<CompletedCheckpoint> findCheckpoint(
       ClusterMetadata metadata, long checkpointId) {
     return metadata.getCheckpointsList().reversed().stream()

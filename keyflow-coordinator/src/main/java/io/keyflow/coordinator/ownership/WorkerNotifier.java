@@ -136,6 +136,7 @@ public final class WorkerNotifier implements LeaderComponent {
             .setReplicatedCheckpointId(metadata.getReplicatedCheckpoint().getCheckpointId())
             .setSnapshotCheckpointId(
                 Math.max(0, MetadataQueries.getLatestSnapshotId(metadata).value()))
+            .setSnapshotManifestName(MetadataQueries.getLatestSnapshotManifestName(metadata))
             .setLogEnabled(context.getConfig().checkpoint().isLogEnabled())
             .setRegistry(metadata.getRegistry())
             .setRestored(isRestored)

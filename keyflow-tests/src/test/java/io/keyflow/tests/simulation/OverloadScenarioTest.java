@@ -41,15 +41,21 @@ class OverloadScenarioTest extends SimulationScenario {
     assertThat(restartTime).as("time until the restarted job serves").isLessThan(RESTART_LIMIT);
   }
 
-  /** No key is served before every worker has read its state, and the input is replayed. */
+  /** The store's bandwidth makes each read of blocks take longer than the limit leaves. */
   @Test
-  @ExpectedFailure(bug = "111", message = "time until the restarted job serves")
   void servesWithinTheLimitAfterARestartFromASaturatedStore() {
     Duration restartTime =
         measureRestart(
             Duration.ofMillis(12_500),
             worker -> {
-              worker.getStore().setReadDuration(Duration.ofSeconds(6));
+              worker
+                  .getStore()
+                  .setReadListener(
+                      name ->
+                          events.runFor(
+                              name.endsWith(".data") || name.endsWith(".log")
+                                  ? Duration.ofSeconds(18)
+                                  : Duration.ofMillis(500)));
               worker.setRecordCost(Duration.ofMillis(12));
             });
 

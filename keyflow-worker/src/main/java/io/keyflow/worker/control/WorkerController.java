@@ -1,5 +1,6 @@
 package io.keyflow.worker.control;
 
+import io.keyflow.worker.cache.CheckpointCache;
 import io.keyflow.api.connector.CheckpointStore;
 import io.keyflow.checkpoint.SegmentDirectory;
 import io.keyflow.protocol.ProtocolVersions;
@@ -69,6 +70,7 @@ public final class WorkerController {
   private final Dataflow dataflow;
   private final CheckpointStore store;
   private final WorkerMetrics metrics;
+  private final CheckpointCache cache;
   private final AttemptRunner attempts;
   private final OwnershipController ownership;
   private final CheckpointParticipant checkpoints;
@@ -130,7 +132,9 @@ public final class WorkerController {
     dataflow = dataflowFactory.apply(scheduler, new ProgressListener());
 
     metrics = new WorkerMetrics(environment, dataflow, serving);
-
+    cache =
+        new CheckpointCache(
+            environment, scheduler, store, metrics::getStateBytes);
     var loader =
         new KeyGroupLoader(environment, scheduler, store, dataflow, settings.restoreParallelism());
 
@@ -140,6 +144,7 @@ public final class WorkerController {
                 environment,
                 scheduler,
                 store,
+                cache,
                 metrics::getStateBytes,
                 link::sendToLeader,
                 isCompaction);
@@ -193,6 +198,7 @@ public final class WorkerController {
                 clock.getElapsedNanos(), settings.lease().renewalInterval()));
     scheduler.execute(
         () -> {
+          cache.loadContents(reports::requestReport);
           link.openConnections();
           schedulePoll();
         });
@@ -339,6 +345,9 @@ public final class WorkerController {
     dataflow.updateResubmissions(
         new AttemptId(state.getAttempt()), state.getResubmissionsList(), store);
     checkpoints.completeCheckpoints(state);
+    if (lifecycle.getProgress().phase == WorkerPhase.WORKER_PHASE_CAUGHT_UP) {
+      cache.applyClusterState(state, lifecycle.getProgress().ownedKeyGroups);
+    }
     ownership.endHandoffOtherThan(new OwnershipEpoch(state.getHandoffEpoch()));
     attempts.applyClusterState(state);
     drain.recordProgress(state.getDrainProgress(), clock.getElapsedNanos());
@@ -382,6 +391,9 @@ public final class WorkerController {
         .addAllWaitConditions(queryBackend.getWaitConditions())
         .setLeaseHeld(lifecycle.holdsLease())
         .setDrainRequested(drain.isRequested());
+    if (lifecycle.getProgress().workerIndex < 0) {
+      cache.getContents().ifPresent(report::setCachedKeyGroups);
+    }
     if (isBackupPlanReported) {
       report.setEarlierBackupPlan(backupPlan);
     }

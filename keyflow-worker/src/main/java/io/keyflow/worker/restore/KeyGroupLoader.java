@@ -1,5 +1,6 @@
 package io.keyflow.worker.restore;
 
+import io.keyflow.worker.cache.CacheReader;
 import io.keyflow.api.connector.CheckpointStore;
 import io.keyflow.checkpoint.CheckpointReader;
 import io.keyflow.checkpoint.CorruptCheckpointException;
@@ -28,7 +29,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Loads the key groups that the current attempt is missing, and hands them to the dataflow. Those
- * of which this worker holds no backup (M11) come from the checkpoint store, in parallel.
+ * of which this worker holds no backup (M11) come from its disk (K12) or the checkpoint store, in parallel.
  *
  * <p>Thread ownership: the control thread. Reads run on the blocking executor.
  *
@@ -58,6 +59,9 @@ public final class KeyGroupLoader {
 
   private CheckpointReference checkpoint = CheckpointReference.getDefaultInstance();
   private @Nullable CheckpointReader reader;
+  private CacheReader cache;
+  private long diskBytes;
+  private long storeBytes;
   private boolean isOpeningCheckpoint;
   private boolean isAwaitingBackups;
   private AttemptId attempt = AttemptId.NONE;
@@ -83,6 +87,7 @@ public final class KeyGroupLoader {
     job = dataflow.getJob();
     stages = createStageLoads(job);
     this.parallelism = parallelism;
+    cache = new CacheReader(environment.getDisk(), scheduler);
     readQueue =
         new ReadQueue(environment, scheduler, READS_PER_BATCH * parallelism, new ReadListener());
   }
@@ -226,6 +231,9 @@ public final class KeyGroupLoader {
   private void advanceLoading() {
     releaseKeyGroups();
     if (isLoaded(expected) && !hasRequiredKeyGroups()) {
+      if (reader != null) {
+        finishRestore();
+      }
       error = "";
       reader = null;
       retryCount = 0;
@@ -236,6 +244,19 @@ public final class KeyGroupLoader {
         startBatches(reader);
       }
     }
+  }
+
+  private void finishRestore() {
+    if (diskBytes + storeBytes > 0) {
+      environment
+          .getEventLog()
+          .recordEvent(
+              "checkpoint_read",
+              Map.of("attempt", attempt.value(), "disk_bytes", diskBytes, "store_bytes", storeBytes));
+    }
+    diskBytes = 0;
+    storeBytes = 0;
+    cache = new CacheReader(environment.getDisk(), scheduler);
   }
 
   /** Passes finished key groups to the dataflow, and frees those that nothing needs. */
@@ -308,16 +329,17 @@ public final class KeyGroupLoader {
       var batch =
           new LoadBatch(
               source,
+              cache,
               job.getSchema(stageIndex),
               keyGroups,
               read -> readQueue.submitRead(read, isNeeded));
       CompletableFuture<List<DetachedKeyGroup>> result =
-          batch.loadKeyGroups(
+          cache.superviseLoad(batch.loadKeyGroups(
               environment.getBlockingExecutor(),
-              keyGroup -> loadedJob.createDetachedKeyGroup(stageIndex, keyGroup));
+              keyGroup -> loadedJob.createDetachedKeyGroup(stageIndex, keyGroup)), this::freeKeyGroups);
       var _ =
           result.whenComplete(
-              (_, _) -> scheduler.execute(() -> finishBatch(source, stage, keyGroups, result)));
+              (_, _) -> scheduler.execute(() -> finishBatch(source, stage, keyGroups, batch, result)));
     }
   }
 
@@ -325,10 +347,13 @@ public final class KeyGroupLoader {
       CheckpointReader source,
       StageLoad stage,
       BitSet keyGroups,
+      LoadBatch batch,
       CompletableFuture<List<DetachedKeyGroup>> result) {
     List<DetachedKeyGroup> results = List.of();
     if (!result.isCompletedExceptionally()) {
       results = result.resultNow();
+      diskBytes += batch.countReadBytes(false);
+      storeBytes += batch.countReadBytes(true);
       clearStoreError();
     } else if (result.exceptionNow() instanceof Error fatalError) {
       throw fatalError;

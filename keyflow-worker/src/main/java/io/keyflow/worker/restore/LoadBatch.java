@@ -1,5 +1,7 @@
 package io.keyflow.worker.restore;
 
+import io.keyflow.checkpoint.CheckpointObjectReader;
+import io.keyflow.worker.cache.CacheReader;
 import static java.util.Objects.requireNonNull;
 
 import io.keyflow.api.evolution.JobSchema;
@@ -22,7 +24,7 @@ import java.util.function.IntFunction;
  * Reads some key groups of one stage from one checkpoint.
  *
  * <p>A chain has up to 64 objects. The next ones are prefetched concurrently while one is applied,
- * and large ones are streamed.
+ * and large ones are streamed, as are the blocks that this worker's disk has (K12).
  *
  * <p>Thread ownership: its steps run one after another on the executor.
  */
@@ -30,6 +32,7 @@ final class LoadBatch {
   private static final long MAX_PREFETCHED_BYTES = 8 << 20;
 
   private final CheckpointReader reader;
+  private final CacheReader cache;
   private final StageSchema stage;
   private final BitSet keyGroups;
   private final Function<ReadQueue.Read, CompletableFuture<?>> readQueue;
@@ -38,11 +41,13 @@ final class LoadBatch {
 
   LoadBatch(
       CheckpointReader reader,
+      CacheReader cache,
       StageSchema stage,
       BitSet keyGroups,
       Function<ReadQueue.Read, CompletableFuture<?>> readQueue) {
     this.readQueue = readQueue;
     this.reader = reader;
+    this.cache = cache;
     this.stage = stage;
     this.keyGroups = keyGroups;
   }
@@ -50,7 +55,8 @@ final class LoadBatch {
   /** Completes with all key groups of the batch, or frees all of them and fails. */
   CompletableFuture<List<DetachedKeyGroup>> loadKeyGroups(
       Executor executor, IntFunction<DetachedKeyGroup> factory) {
-    return CompletableFuture.runAsync(this::planReads, executor)
+    return CompletableFuture.supplyAsync(this::resolveChains, executor)
+        .thenCompose(links -> planReads(links, executor))
         .thenCompose(_ -> readIndexes())
         .thenCompose(_ -> applyObjects(executor, factory))
         .thenApply(_ -> List.copyOf(states.values()))
@@ -63,14 +69,41 @@ final class LoadBatch {
             executor);
   }
 
-  private void planReads() {
-    if (!isStageStored()) {
-      return;
+  /** Returns the bytes that the finished batch has read from the store, or else from the disk. */
+  long countReadBytes(boolean isFromStore) {
+    return reads.stream()
+        .filter(read -> read.readsStore() == isFromStore)
+        .mapToLong(ObjectRead::getSizeBytes)
+        .sum();
+  }
+
+  private List<ChainLink> resolveChains() {
+    return isStageStored() ? reader.resolveChains(stage.name(), keyGroups) : List.of();
+  }
+
+  private CompletableFuture<?> planReads(List<ChainLink> links, Executor executor) {
+    var copies = links.stream().map(link -> cache.openCopy(link.object())).toList();
+    return CompletableFuture.allOf(copies.toArray(CompletableFuture<?>[]::new))
+        .thenRunAsync(
+            () -> {
+              for (int index = 0; index < links.size(); index++) {
+                addReads(links.get(index), copies.get(index).resultNow());
+              }
+            },
+            executor);
+  }
+
+  private void addReads(ChainLink link, Optional<CheckpointObjectReader> copy) {
+    if (copy.isPresent()) {
+      reads.add(
+          ObjectRead.takeCopiedBlocks(
+              copy.get(),
+              stage.name(),
+              link,
+              failure -> cache.rejectCopy(link.object().getName(), failure)));
     }
-    for (ChainLink link : reader.resolveChains(stage.name(), keyGroups)) {
-      if (!link.keyGroups().isEmpty()) {
-        reads.add(new ObjectRead(reader.getObjectReader(link.object()), stage.name(), link));
-      }
+    if (!link.keyGroups().isEmpty()) {
+      reads.add(new ObjectRead(reader.getObjectReader(link.object()), stage.name(), link));
     }
   }
 
@@ -122,7 +155,7 @@ final class LoadBatch {
   }
 
   private static long getPrefetchedBytes(ObjectRead read) {
-    return read.getSizeBytes() <= MAX_PREFETCHED_BYTES ? read.getSizeBytes() : 0;
+    return read.readsStore() && read.getSizeBytes() <= MAX_PREFETCHED_BYTES ? read.getSizeBytes() : 0;
   }
 
   private void createKeyGroups(IntFunction<DetachedKeyGroup> factory) {

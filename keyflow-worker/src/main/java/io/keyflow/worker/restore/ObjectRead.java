@@ -1,5 +1,8 @@
 package io.keyflow.worker.restore;
 
+import io.keyflow.checkpoint.BlockEntry;
+import java.util.concurrent.CancellationException;
+import java.util.function.Consumer;
 import io.keyflow.checkpoint.BlockStreamConsumer;
 import io.keyflow.checkpoint.CheckpointObjectReader;
 import io.keyflow.checkpoint.CheckpointReader.ChainLink;
@@ -22,6 +25,10 @@ final class ObjectRead {
   private final String stage;
   private final BitSet keyGroups;
   private final boolean readsWholeObject;
+
+  /** Null if {@link #reader} reads the store. */
+  private final @Nullable Consumer<Exception> copyRejecter;
+
   private long sizeBytes;
   private @Nullable CheckpointObjectReader prefetched;
 
@@ -29,6 +36,7 @@ final class ObjectRead {
     this.reader = reader;
     this.stage = stage;
     this.keyGroups = link.keyGroups();
+    copyRejecter = null;
     sizeBytes = link.object().getSizeBytes();
     int blockCount =
         link.object().getStagesList().stream()
@@ -39,9 +47,49 @@ final class ObjectRead {
             && keyGroups.cardinality() >= MIN_WHOLE_OBJECT_FRACTION * blockCount;
   }
 
+  private ObjectRead(
+      CheckpointObjectReader copy,
+      String stage,
+      BitSet keyGroups,
+      long sizeBytes,
+      Consumer<Exception> copyRejecter) {
+    this.reader = copy;
+    this.stage = stage;
+    this.keyGroups = keyGroups;
+    this.sizeBytes = sizeBytes;
+    this.copyRejecter = copyRejecter;
+    readsWholeObject = false;
+  }
+
+  /**
+   * Returns the read of those blocks of {@code link} that {@code copy} has, and removes their key
+   * groups from {@code link}. Performs no I/O, since the copy's index has been read.
+   */
+  static ObjectRead takeCopiedBlocks(
+      CheckpointObjectReader copy, String stage, ChainLink link, Consumer<Exception> copyRejecter) {
+    var copied = new BitSet();
+    long sizeBytes = 0;
+    try {
+      for (BlockEntry entry : copy.readIndex()) {
+        if (link.keyGroups().get(entry.keyGroup()) && entry.name().equals(stage)) {
+          copied.set(entry.keyGroup());
+          sizeBytes += entry.storedSizeBytes();
+        }
+      }
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    link.keyGroups().andNot(copied);
+    return new ObjectRead(copy, stage, copied, sizeBytes, copyRejecter);
+  }
+
+  boolean readsStore() {
+    return copyRejecter == null;
+  }
+
   /** Returns whether {@link #readIndex} must precede the other calls. */
   boolean needsIndex() {
-    return !readsWholeObject;
+    return readsStore() && !readsWholeObject;
   }
 
   void readIndex() throws IOException {
@@ -49,7 +97,7 @@ final class ObjectRead {
         CheckpointObjectReader.countTransferredBytes(reader.findStateBlocks(stage, keyGroups));
   }
 
-  /** Returns the heap that {@link #prefetchBlocks} needs. */
+  /** Returns the bytes to read, which is also the heap that {@link #prefetchBlocks} needs. */
   long getSizeBytes() {
     return sizeBytes;
   }
@@ -62,15 +110,21 @@ final class ObjectRead {
   }
 
   /**
-   * Passes every block to {@code consumer}. Blocks that are not prefetched stream from the store.
+   * Passes every block to {@code consumer}. Blocks that are not prefetched are streamed.
+   *
+   * @throws CancellationException if a copy has failed, so that the batch starts again without it
    */
   void deliverBlocks(BlockStreamConsumer consumer) {
     CheckpointObjectReader source = prefetched == null ? reader : prefetched;
     prefetched = null;
     try {
       source.readStateBlocks(stage, keyGroups, consumer);
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
+    } catch (IOException | RuntimeException e) {
+      if (copyRejecter != null) {
+        copyRejecter.accept(e);
+        throw new CancellationException();
+      }
+      throw e instanceof IOException failure ? new UncheckedIOException(failure) : (RuntimeException) e;
     }
   }
 }

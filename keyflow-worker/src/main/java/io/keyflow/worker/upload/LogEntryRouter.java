@@ -136,6 +136,7 @@ public final class LogEntryRouter {
     uploader.encodePart(
         snapshot,
         entry.objectName(),
+        entryRoute.getWriter().getIncarnation(),
         part -> {
           // A part that was encoded late must not replace that of a later entry.
           if (route.getCheckpointId() == part.getCheckpointId()) {

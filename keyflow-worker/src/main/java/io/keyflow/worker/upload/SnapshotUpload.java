@@ -41,12 +41,16 @@ final class SnapshotUpload {
     ObjectUpload openObject(String name) throws IOException;
   }
 
+  /** The destination of the worker's own state blocks, which are stored in {@code objectName}. */
+  record Copy(ObjectUpload destination, String objectName) {}
+
   private record Block(int sizeBytes, BlockWriter writer) {}
 
   private record SinkBlock(String sink, long barrierCheckpointId, Block block) {}
 
   final WorkerSnapshot snapshot;
   private final String objectName;
+  private final Copy copy;
   private final List<ObjectPart> parts;
   private final List<BlockOrder> blockOrders;
   private final Queue<Block> blocks = new ArrayDeque<>();
@@ -61,7 +65,9 @@ final class SnapshotUpload {
       WorkerSnapshot snapshot,
       List<ObjectPart> parts,
       String objectName,
+      Copy copy,
       List<BlockOrder> blockOrders) {
+    this.copy = copy;
     this.parts = parts;
     this.blockOrders = blockOrders;
     this.snapshot = snapshot;
@@ -106,6 +112,10 @@ final class SnapshotUpload {
     checkNotCancelled();
     if (writer == null) {
       listStateBlocks();
+      boolean hasStateBlocks = !blocks.isEmpty();
+      if (hasStateBlocks) {
+        blocks.add(new Block(0, CheckpointObjectWriter::finishCopy));
+      }
       List<SinkBlock> sinkBlocks = listOutputBlocks();
       listCopiedBlocks(sinkBlocks);
       // Adjacent blocks of a sink share one ranged read. The sort is stable.
@@ -119,6 +129,9 @@ final class SnapshotUpload {
       writer =
           new CheckpointObjectWriter(
               opener.openObject(objectName), objectName, snapshot.checkpointId().value());
+      if (hasStateBlocks) {
+        writer.startCopy(copy.destination(), copy.objectName());
+      }
     }
     for (long endBytes = writtenBytes + STEP_BYTES; !blocks.isEmpty(); ) {
       if (writtenBytes >= endBytes) {

@@ -1,5 +1,7 @@
 package io.keyflow.worker.upload;
 
+import io.keyflow.checkpoint.ObjectNames;
+import io.keyflow.worker.cache.CheckpointCache;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import io.keyflow.api.connector.CheckpointStore;
@@ -48,7 +50,7 @@ public final class SnapshotUploader {
   private final NodeEnvironment environment;
   private final Scheduler controlExecutor;
   private final CheckpointStore store;
-
+  private final CheckpointCache cache;
   private final Map<String, BlockOrder> blockOrdersByStage = new HashMap<>();
   private final LongSupplier stateBytes;
   private final Consumer<WorkerMessage> leader;
@@ -70,6 +72,7 @@ public final class SnapshotUploader {
       NodeEnvironment environment,
       Scheduler controlExecutor,
       CheckpointStore store,
+      CheckpointCache cache,
       LongSupplier stateBytes,
       Consumer<WorkerMessage> leader,
       boolean isCompaction) {
@@ -77,7 +80,7 @@ public final class SnapshotUploader {
     this.environment = environment;
     this.controlExecutor = controlExecutor;
     this.store = store;
-
+    this.cache = cache;
     this.stateBytes = stateBytes;
     this.leader = leader;
     MeterRegistry meters = environment.getMeterRegistry();
@@ -103,7 +106,7 @@ public final class SnapshotUploader {
   public void uploadSnapshot(
       WorkerSnapshot snapshot, String objectName, Duration delay, Duration spread) {
     queueUpload(
-        new SnapshotUpload(snapshot, List.of(), objectName, selectBlockOrders(snapshot)),
+        new SnapshotUpload(snapshot, List.of(), objectName, createCopy(snapshot, objectName), selectBlockOrders(snapshot)),
         delay,
         spread);
   }
@@ -111,13 +114,24 @@ public final class SnapshotUploader {
   /** Like {@link #uploadSnapshot}, at once and with the blocks of other workers. */
   void uploadEntry(WorkerSnapshot entry, List<ObjectPart> parts, String objectName) {
     queueUpload(
-        new SnapshotUpload(entry, parts, objectName, selectBlockOrders(entry)),
+        new SnapshotUpload(entry, parts, objectName, createCopy(entry, objectName), selectBlockOrders(entry)),
         Duration.ZERO,
         Duration.ZERO);
   }
 
-  /** Takes ownership of {@code entry}, and passes it to {@code receiver} as an object in memory. */
-  void encodePart(WorkerSnapshot entry, String objectName, Consumer<LogPart> receiver) {
+  /**
+   * Takes ownership of {@code entry}, and passes it to {@code receiver} as an object in memory,
+   * which is for the writer with the incarnation {@code writer}.
+   */
+  void encodePart(WorkerSnapshot entry, String objectName, long writer, Consumer<LogPart> receiver) {
+    SnapshotUpload.Copy copy =
+        createCopy(
+            entry,
+            ObjectNames.getLogObjectName(
+                ObjectNames.parseClusterId(objectName),
+                entry.checkpointId().value(),
+                entry.attempt().value(),
+                writer));
     environment.callBlocking(
         () -> {
           // The orders of this uploader can be in use by an upload that hangs.
@@ -126,6 +140,7 @@ public final class SnapshotUploader {
                   entry,
                   List.of(),
                   objectName,
+                  copy,
                   entry.stageNames().stream().map(_ -> new BlockOrder()).toList());
           var buffer = new ObjectPart.Buffer();
           boolean isFinished = false;
@@ -139,6 +154,11 @@ public final class SnapshotUploader {
         controlExecutor,
         receiver,
         failure -> declineCheckpoint(entry, failure));
+  }
+
+  private SnapshotUpload.Copy createCopy(WorkerSnapshot snapshot, String objectName) {
+    return new SnapshotUpload.Copy(
+        cache.createCopy(objectName, snapshot.checkpointId().value()), objectName);
   }
 
   private List<BlockOrder> selectBlockOrders(WorkerSnapshot snapshot) {
