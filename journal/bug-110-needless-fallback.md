@@ -12,4 +12,4 @@
 
 **Test.** `ReplicatedRecoveryTest.promotesTheBackupsOfACheckpointThatIsStillCommitting`, `ReplicationTransitionsTest`, `BarrierLifecycleTest.replicatesOncePerBacklogWhileTheJobCatchesUp` and `UndoLimitTest`. Neither case has a script for real processes.
 
-**Open.** A task that writes more than its undo limit, at least 64 MiB, before one barrier completes still needs the store (K2). An unlimited undo log would break the memory limit, and at the limit a restore is about as fast as a rollback. Pausing the input until a barrier completes would let replication hold up the job (M6), and would not stop timers or records in flight. Neither was built. `UndoLimitTest` shows it as an expected failure.
+**Fixed later** by [spilling the undo log](disk-cache.md#undo-records). Until then, a task that writes more than its undo limit, at least 64 MiB, before one barrier completes still needed the store (K2). An unlimited undo log would break the memory limit, and at the limit a restore is about as fast as a rollback. Pausing the input until a barrier completes would let replication hold up the job (M6), and would not stop timers or records in flight. Neither was built.

@@ -8,5 +8,5 @@
 - **Test.** `LargeRestartScenarioTest` repeats the fleet's history in the simulation: 200 workers are configured, 32 are lost, and then all nodes restart. The 168 serve after 2.4 s, in one attempt.
   So the protocol's waits are not the cause. The fleet's wait of 9.9 s for lost workers was [already removed](restart.md).
 - **What remains.** The fleet's other 32 s were an election on a machine with stolen CPU time, 5.5 GB at the store's limit, and the replay. The simulation has none of these costs, and no fix was made for them.
-- **Expected failure.** `OverloadScenarioTest.servesWithinTheLimitAfterARestartFromASaturatedStore` gives four simulated workers about those costs, and serves after over 30 s. It shows that the phases add up, because no key is served before the last restore and the replay. It does not show the store's limit itself.
+- **Fixed** by [the disk cache](disk-cache.md). Until then, `OverloadScenarioTest.servesWithinTheLimitAfterARestartFromASaturatedStore` gives four simulated workers about those costs, and serves after over 30 s. It shows that the phases add up, because no key is served before the last restore and the replay. It does not show the store's limit itself.
   Longer election timeouts [did not shorten a restart](bug-new-saturated-cores.md) on saturated cores.

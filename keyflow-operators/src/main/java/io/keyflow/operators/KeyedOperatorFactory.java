@@ -7,8 +7,10 @@ import io.keyflow.operators.call.StateSlots;
 import io.keyflow.operators.record.OperatorOutput;
 import io.keyflow.state.CopyLoader;
 import io.keyflow.state.DetachedKeyGroup;
+import io.keyflow.state.UndoSpill;
 import io.keyflow.state.store.KeyedStore;
 import io.keyflow.state.store.StoreFactory;
+import org.jspecify.annotations.Nullable;
 
 /** Creates one worker's operators and detached key groups for one stage. Thread-safe. */
 public final class KeyedOperatorFactory<O> {
@@ -16,6 +18,7 @@ public final class KeyedOperatorFactory<O> {
   private final StageSchema schema;
   private final StateSlots slots;
   private final StoreFactory stores;
+  private @Nullable UndoSpill undoSpill;
 
   /** Creates the factory of a stage that has no earlier job. */
   public KeyedOperatorFactory(StageNode<O> stage, long hashSeed) {
@@ -77,6 +80,11 @@ public final class KeyedOperatorFactory<O> {
     return stores.takeOver(previous);
   }
 
+  /** Applies to the operators that are created afterwards. */
+  public void setUndoSpill(UndoSpill spill) {
+    undoSpill = spill;
+  }
+
   public StageNode<O> getStage() {
     return stage;
   }
@@ -93,8 +101,11 @@ public final class KeyedOperatorFactory<O> {
    */
   public KeyedOperator createOperator(
       OperatorOutput<O> output, CallGuard guard, String jobFingerprint) {
-    return new StageOperator<>(
-        stage, schema, slots, stores.createStore(), output, guard, jobFingerprint);
+    KeyedStore store = stores.createStore();
+    if (undoSpill != null) {
+      store.setUndoSpill(undoSpill);
+    }
+    return new StageOperator<>(stage, schema, slots, store, output, guard, jobFingerprint);
   }
 
   /**

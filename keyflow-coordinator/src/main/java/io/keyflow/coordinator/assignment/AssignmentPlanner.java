@@ -1,11 +1,11 @@
 package io.keyflow.coordinator.assignment;
 
-import io.keyflow.protocol.control.CachedKeyGroups;
 import io.keyflow.coordinator.metadata.ReplicaIndex;
 import io.keyflow.protocol.assignment.AssignmentUpdates;
 import io.keyflow.protocol.assignment.Grid;
 import io.keyflow.protocol.assignment.KeyGroupSets;
 import io.keyflow.protocol.control.Assignment;
+import io.keyflow.protocol.control.CachedKeyGroups;
 import io.keyflow.protocol.control.WorkerAssignment;
 import io.keyflow.protocol.control.WorkerDescriptor;
 import io.keyflow.protocol.manifest.SplitId;

@@ -1,6 +1,5 @@
 package io.keyflow.coordinator.attempt;
 
-import io.keyflow.protocol.control.CachedKeyGroups;
 import io.keyflow.coordinator.assignment.AssignmentPlanner;
 import io.keyflow.coordinator.balance.LoadMonitor;
 import io.keyflow.coordinator.deployment.JobChange;
@@ -16,6 +15,7 @@ import io.keyflow.coordinator.status.WaitReason;
 import io.keyflow.protocol.assignment.AssignmentUpdates;
 import io.keyflow.protocol.control.Assignment;
 import io.keyflow.protocol.control.AttemptFailure;
+import io.keyflow.protocol.control.CachedKeyGroups;
 import io.keyflow.protocol.control.WorkerDescriptor;
 import io.keyflow.protocol.id.CheckpointId;
 import io.keyflow.protocol.id.OwnershipEpoch;
@@ -155,8 +155,15 @@ final class AttemptLauncher {
                 input.splits(),
                 input.excludedReaders())
             : Optional.empty();
-    return partial.or(() -> planner.planCachedRestore(input.cachesByWorker(), input.workers(), input.splits(), input.excludedReaders())).or(
-        () -> planner.planRestore(input.workers(), input.splits(), input.excludedReaders()));
+    return partial
+        .or(
+            () ->
+                planner.planCachedRestore(
+                    input.cachesByWorker(),
+                    input.workers(),
+                    input.splits(),
+                    input.excludedReaders()))
+        .or(() -> planner.planRestore(input.workers(), input.splits(), input.excludedReaders()));
   }
 
   /** Returns an assignment on some of {@code workers} that restores the replicated checkpoint. */

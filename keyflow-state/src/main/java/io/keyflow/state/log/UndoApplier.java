@@ -1,7 +1,6 @@
 package io.keyflow.state.log;
 
 import io.keyflow.state.ByteQueue;
-import io.keyflow.state.SharedBytes;
 import io.keyflow.state.memory.Memory;
 import io.keyflow.state.table.Entry;
 import io.keyflow.state.table.KeyGroup;
@@ -30,13 +29,12 @@ final class UndoApplier {
     this.prefetcher = new Prefetcher(schema);
   }
 
-  void undoSegment(SharedBytes segment) {
+  /** Takes ownership of {@code bytes}, which are whole records. */
+  void undoRecords(ByteQueue bytes, int sizeBytes) {
     try (input;
-        var bytes = new ByteQueue()) {
-      segment.retain();
-      bytes.addChunk(segment);
-      input.openStream(bytes, segment.getLength());
-      input.startBlock(segment.getLength());
+        bytes) {
+      input.openStream(bytes, sizeBytes);
+      input.startBlock(sizeBytes);
       input.refillBuffer();
       recordGroups.clear();
       while (input.hasRemaining()) {

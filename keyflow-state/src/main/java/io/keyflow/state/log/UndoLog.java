@@ -1,9 +1,10 @@
 package io.keyflow.state.log;
 
-import io.keyflow.state.SharedBytes;
+import io.keyflow.state.UndoSpill;
 import io.keyflow.state.table.KeyGroup;
 import io.keyflow.state.table.TableSchema;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
@@ -12,14 +13,20 @@ import org.jspecify.annotations.Nullable;
  * The records that return a store to an earlier barrier (K2). A generation holds the records
  * between one barrier and the next. Records name keys, not addresses, so compaction ignores them.
  *
- * <p>Past its size limit the log discards its oldest generations. If the current one alone is too
- * large, nothing is recorded until the next barrier.
+ * <p>Past its memory limit the log spills its oldest records. It discards its oldest generations if
+ * it has no spill, or the disk is too slow, or a restore would be faster. If the current one alone
+ * is too large, nothing is recorded until the next barrier.
  *
  * <p>Thread ownership: the store's writer.
  */
 public final class UndoLog {
-  /** The heap memory of a generation, which bounds their number while the input is idle. */
-  private static final int GENERATION_OVERHEAD_BYTES = 64;
+  /** With the memory limit of about a quarter of the state, a restore reads no more than this. */
+  private static final int SPILLED_BYTES_PER_MEMORY_BYTE = 4;
+
+  /** Several seconds of a task's maximum rate. */
+  private static final long MIN_SPILL_LIMIT_BYTES = 512 << 20;
+
+  private static final long MIN_UNWRITTEN_LIMIT_BYTES = 4 << 20;
 
   /** Learns which keys a rollback changes. */
   public interface KeyListener {
@@ -27,14 +34,18 @@ public final class UndoLog {
     void onKeyUndone(KeyGroup group, int keyHash);
   }
 
-  private record Generation(long startCheckpointId, List<SharedBytes> segments, long sizeBytes) {}
+  private final ArrayDeque<UndoGeneration> closedGenerations = new ArrayDeque<>();
+  private final UndoGeneration.Totals totals = new UndoGeneration.Totals();
 
-  private final ArrayDeque<Generation> closedGenerations = new ArrayDeque<>();
+  /** The newest records of {@link #openGeneration}. */
   private final SegmentBuffer buffer = new SegmentBuffer();
+
   private TableSchema schema;
-  private long startCheckpointId;
-  private boolean isRecording;
-  private long closedBytes;
+  private @Nullable UndoSpill spill;
+
+  /** Null while nothing is recorded. */
+  private @Nullable UndoGeneration openGeneration;
+
   private long limitBytes;
   private double closedTurnover;
 
@@ -48,12 +59,21 @@ public final class UndoLog {
     schema = extendedSchema;
   }
 
-  public void setLimitBytes(long limitBytes) {
-    this.limitBytes = limitBytes;
+  public void setSpill(UndoSpill spill) {
+    this.spill = spill;
   }
 
+  /** Limits the memory to the greater argument. The spill's share can lower {@code minBytes}. */
+  public void setLimitBytes(long minBytes, long stateShareBytes) {
+    limitBytes =
+        Math.max(
+            stateShareBytes,
+            spill == null ? minBytes : Math.min(minBytes, spill.getMemoryShareBytes()));
+  }
+
+  /** Returns the size of the records that are not spilled. */
   public long getSizeBytes() {
-    return closedBytes + buffer.getSizeBytes();
+    return totals.memoryBytes + buffer.getSizeBytes();
   }
 
   /** Returns the size of all records ever written, in multiples of the limit. */
@@ -64,8 +84,7 @@ public final class UndoLog {
   /** Marks the present state as that of {@code checkpointId}. */
   public void startGeneration(long checkpointId) {
     closeGeneration();
-    startCheckpointId = checkpointId;
-    isRecording = true;
+    openGeneration = new UndoGeneration(checkpointId, totals);
     enforceLimit();
   }
 
@@ -73,27 +92,24 @@ public final class UndoLog {
   public void discardBefore(long checkpointId) {
     while (!closedGenerations.isEmpty()
         && closedGenerations.getFirst().startCheckpointId < checkpointId) {
-      discardGeneration(closedGenerations.removeFirst());
+      closedGenerations.removeFirst().discardRecords();
     }
   }
 
   /** Discards everything, and records nothing until {@link #startGeneration}. */
   public void clear() {
+    closeGeneration();
     discardBefore(Long.MAX_VALUE);
-    closedTurnover = getTurnover();
-    buffer.clear();
-    isRecording = false;
   }
 
   /**
    * Undoes every change since {@code checkpointId}, and keeps the generations before it (M5). If
-   * the log does not reach back to it, clears the log and returns false. Nothing is recorded until
-   * {@link #startGeneration}.
+   * the log does not reach back to it, clears the log and returns false; the key groups may then be
+   * partly undone. Nothing is recorded until {@link #startGeneration}.
    */
   public boolean rollBack(
       long checkpointId, IntFunction<@Nullable KeyGroup> groups, KeyListener keyListener) {
     closeGeneration();
-    isRecording = false;
     if (closedGenerations.stream().noneMatch(closed -> closed.startCheckpointId == checkpointId)) {
       clear();
       return false;
@@ -101,20 +117,22 @@ public final class UndoLog {
     var applier = new UndoApplier(schema, groups, keyListener);
     while (!closedGenerations.isEmpty()
         && closedGenerations.getLast().startCheckpointId >= checkpointId) {
-      Generation generation = closedGenerations.removeLast();
-      generation.segments.reversed().forEach(applier::undoSegment);
-      discardGeneration(generation);
+      if (!closedGenerations.getLast().undoRecords(applier)) {
+        clear();
+        return false;
+      }
+      closedGenerations.removeLast().discardRecords();
     }
     return true;
   }
 
   /** Returns whether anything has been recorded since the last barrier. */
   public boolean hasOpenRecords() {
-    return buffer.getSizeBytes() > 0;
+    return buffer.getSizeBytes() > 0 || (openGeneration != null && !openGeneration.isEmpty());
   }
 
   boolean isRecording() {
-    return isRecording;
+    return openGeneration != null;
   }
 
   /** Returns the output for one change record. The log must be recording. */
@@ -135,26 +153,54 @@ public final class UndoLog {
   }
 
   private void enforceLimit() {
-    while (getSizeBytes() > limitBytes && !closedGenerations.isEmpty()) {
-      discardGeneration(closedGenerations.removeFirst());
+    if (spill != null && getSizeBytes() > limitBytes) {
+      spillOldestRecords(spill);
     }
-    if (getSizeBytes() > limitBytes) {
+    while (!closedGenerations.isEmpty() && exceedsLimits()) {
+      closedGenerations.removeFirst().discardRecords();
+    }
+    if (exceedsLimits()) {
       clear();
     }
   }
 
-  private void closeGeneration() {
-    if (isRecording) {
+  private void spillOldestRecords(UndoSpill destination) {
+    long targetBytes = limitBytes - Math.min(limitBytes / 2, UndoGeneration.RUN_BYTES);
+    List<UndoGeneration> generations = new ArrayList<>(closedGenerations);
+    if (openGeneration != null) {
       closedTurnover = getTurnover();
-      long sizeBytes = buffer.getSizeBytes() + GENERATION_OVERHEAD_BYTES;
-      closedGenerations.addLast(
-          new Generation(startCheckpointId, buffer.takeLastSegments(), sizeBytes));
-      closedBytes += sizeBytes;
+      openGeneration.addSegments(buffer.takeSegments());
+      generations.add(openGeneration);
+    }
+    for (UndoGeneration generation : generations) {
+      while (generation.hasRecordsInMemory() && getSizeBytes() > targetBytes) {
+        generation.spillRun(destination);
+      }
     }
   }
 
-  private void discardGeneration(Generation generation) {
-    generation.segments.forEach(SharedBytes::release);
-    closedBytes -= generation.sizeBytes;
+  private boolean exceedsLimits() {
+    if (getSizeBytes() > limitBytes) {
+      return true;
+    }
+    if (totals.spilledBytes == 0) {
+      return false;
+    }
+    long unwrittenBytes =
+        closedGenerations.stream().mapToLong(UndoGeneration::countUnwrittenBytes).sum()
+            + (openGeneration == null ? 0 : openGeneration.countUnwrittenBytes());
+    return unwrittenBytes > Math.max(MIN_UNWRITTEN_LIMIT_BYTES, limitBytes / 2)
+        || totals.spilledBytes / SPILLED_BYTES_PER_MEMORY_BYTE
+            > Math.max(MIN_SPILL_LIMIT_BYTES / SPILLED_BYTES_PER_MEMORY_BYTE, limitBytes);
+  }
+
+  private void closeGeneration() {
+    if (openGeneration != null) {
+      closedTurnover = getTurnover();
+      openGeneration.addSegments(buffer.takeLastSegments());
+      openGeneration.markClosed();
+      closedGenerations.addLast(openGeneration);
+      openGeneration = null;
+    }
   }
 }

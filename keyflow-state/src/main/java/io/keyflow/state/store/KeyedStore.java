@@ -6,6 +6,7 @@ import io.keyflow.state.BarrierSnapshot;
 import io.keyflow.state.DetachedKeyGroup;
 import io.keyflow.state.SnapshotRequest;
 import io.keyflow.state.StateStatistics;
+import io.keyflow.state.UndoSpill;
 import io.keyflow.state.log.ChangeTracker;
 import io.keyflow.state.log.Snapshotter;
 import io.keyflow.state.log.UndoLog;
@@ -292,12 +293,17 @@ public final class KeyedStore implements AutoCloseable {
     clock.setSourceTime(Math.max(clock.getSourceTime(), sourceTimeMillis));
   }
 
+  /** Lets the undo log exceed its memory limit, also in a store that takes this one over. */
+  public void setUndoSpill(UndoSpill spill) {
+    undoLog.setSpill(spill);
+  }
+
   /** Runs a bounded step of background work, and returns true if more remains. */
   public boolean runMaintenance(long nowMillis) {
     long undoLimitBytes =
         maintenance.getStateBytes() / STATE_BYTES_PER_UNDO_BYTE
             + maintenance.getEntryCount() * UNDO_BYTES_PER_ENTRY;
-    undoLog.setLimitBytes(Math.max(minUndoLimitBytes, undoLimitBytes));
+    undoLog.setLimitBytes(minUndoLimitBytes, undoLimitBytes);
     snapshotter.setHistoryLimitBytes(
         Math.max(minUndoLimitBytes, maintenance.getStateBytes() / STATE_BYTES_PER_HISTORY_BYTE));
     watches.runMaintenance(nowMillis);

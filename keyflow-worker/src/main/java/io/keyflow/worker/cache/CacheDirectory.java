@@ -58,6 +58,13 @@ final class CacheDirectory {
     this.disk = disk;
   }
 
+  /** Returns the free space outside the reserve, which is negative within it. */
+  static long measureAvailableBytes(Disk disk) throws IOException {
+    Disk.Space space = disk.measureSpace();
+    return space.freeBytes()
+        - Math.min(MAX_RESERVED_BYTES, space.totalBytes() / DISK_BYTES_PER_RESERVED_BYTE);
+  }
+
   /** Any thread may call this method. */
   long getUsedBytes() {
     return usedBytes;
@@ -94,11 +101,7 @@ final class CacheDirectory {
   void startCopy(String name, long minLimitBytes) throws IOException {
     listCopies();
     limitBytes = Math.max(limitBytes, minLimitBytes);
-    Disk.Space space = disk.measureSpace();
-    spaceLimitBytes =
-        usedBytes
-            + space.freeBytes()
-            - Math.min(MAX_RESERVED_BYTES, space.totalBytes() / DISK_BYTES_PER_RESERVED_BYTE);
+    spaceLimitBytes = usedBytes + measureAvailableBytes(disk);
     deleteCopy(name);
     copies.put(name, new Copy());
   }

@@ -63,7 +63,10 @@ public final class CheckpointCache {
     this.scheduler = scheduler;
     this.store = store;
     this.stateBytes = stateBytes;
-    queue = new WriteQueue(environment.getDisk().getBackgroundExecutor());
+    queue =
+        new WriteQueue(
+            environment.getDisk().getBackgroundExecutor(),
+            "Cannot cache checkpoints in node.data-directory, so a restart may read the store");
     directory = new CacheDirectory(environment.getDisk());
     Gauge.builder("keyflow.worker.checkpoint.cached", directory::getUsedBytes)
         .baseUnit("bytes")
@@ -126,7 +129,8 @@ public final class CheckpointCache {
     environment.callBlocking(
         () -> CheckpointReader.openKeyGroups(store, manifestName, snapshotId, keyGroups),
         scheduler,
-        reader -> deleteUnneededCopies(ObjectNames.parseClusterId(manifestName), reader.getManifest()),
+        reader ->
+            deleteUnneededCopies(ObjectNames.parseClusterId(manifestName), reader.getManifest()),
         _ -> {
           // The next snapshot repeats the sweep, and the size limit holds meanwhile.
           sweptKeyGroups = new BitSet();

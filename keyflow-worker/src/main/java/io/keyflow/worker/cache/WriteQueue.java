@@ -9,8 +9,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Runs the cache's disk operations in order and in the background, and lends their buffers. No
- * method waits for the disk. Thread-safe.
+ * Runs disk operations in order and in the background, and lends their buffers. No method waits for
+ * the disk. Thread-safe.
  */
 final class WriteQueue {
   static final int MAX_BUFFER_BYTES = 256 << 10;
@@ -32,13 +32,16 @@ final class WriteQueue {
   }
 
   private final Executor executor;
+  private final String warning;
   private final Deque<Task> tasks = new ArrayDeque<>();
   private final Deque<byte[]> pool = new ArrayDeque<>();
   private long lentBytes;
   private boolean isRunning;
   private boolean hasWarned;
 
-  WriteQueue(Executor executor) {
+  /** {@code warning} is logged with the first failure. */
+  WriteQueue(Executor executor, String warning) {
+    this.warning = warning;
     this.executor = executor;
   }
 
@@ -71,6 +74,10 @@ final class WriteQueue {
     }
   }
 
+  synchronized int countTasks() {
+    return tasks.size();
+  }
+
   private void runTasks() {
     for (Task task = takeTask(); task != null; task = takeTask()) {
       try {
@@ -78,9 +85,7 @@ final class WriteQueue {
       } catch (IOException e) {
         if (!hasWarned) {
           hasWarned = true;
-          LOG.warn(
-              "Cannot cache checkpoints in node.data-directory, so a restart may read the store: {}",
-              e.toString());
+          LOG.warn("{}: {}", warning, e.toString());
         }
       }
     }

@@ -1,6 +1,5 @@
 package io.keyflow.worker.control;
 
-import io.keyflow.worker.cache.CheckpointCache;
 import io.keyflow.api.connector.CheckpointStore;
 import io.keyflow.checkpoint.SegmentDirectory;
 import io.keyflow.protocol.ProtocolVersions;
@@ -24,6 +23,7 @@ import io.keyflow.runtime.NodeEnvironment;
 import io.keyflow.runtime.Scheduler;
 import io.keyflow.runtime.config.ConfigException;
 import io.keyflow.runtime.transport.Transport;
+import io.keyflow.worker.cache.CheckpointCache;
 import io.keyflow.worker.dataflow.Dataflow;
 import io.keyflow.worker.dataflow.DataflowListener;
 import io.keyflow.worker.dataflow.JobStages;
@@ -132,9 +132,7 @@ public final class WorkerController {
     dataflow = dataflowFactory.apply(scheduler, new ProgressListener());
 
     metrics = new WorkerMetrics(environment, dataflow, serving);
-    cache =
-        new CheckpointCache(
-            environment, scheduler, store, metrics::getStateBytes);
+    cache = new CheckpointCache(environment, scheduler, store, metrics::getStateBytes);
     var loader =
         new KeyGroupLoader(environment, scheduler, store, dataflow, settings.restoreParallelism());
 

@@ -9,6 +9,7 @@ import io.keyflow.operators.KeyedOperatorFactory;
 import io.keyflow.operators.view.ViewReader;
 import io.keyflow.runtime.NodeEnvironment;
 import io.keyflow.state.DetachedKeyGroup;
+import io.keyflow.state.UndoSpill;
 import io.keyflow.worker.backup.BackupStages;
 import io.keyflow.worker.table.ReferenceTables;
 import io.keyflow.worker.task.JobEnvironment;
@@ -64,6 +65,7 @@ final class JobRuntime implements JobStages {
       DataflowSettings workerSettings,
       WorkerJob code,
       JobSchema schema,
+      UndoSpill undoSpill,
       @Nullable JobRuntime predecessor) {
     this.node = node;
     DataflowSettings settings = workerSettings.withJobFingerprint(code.fingerprint());
@@ -80,6 +82,7 @@ final class JobRuntime implements JobStages {
           previous == null
               ? new KeyedOperatorFactory<>(stage, stageSchema, node.getRandom().nextLong())
               : previous.createSuccessor(stage, stageSchema);
+      factory.setUndoSpill(undoSpill);
       operators.add(factory);
       if (previous != null && factory.canTakeOver(previous)) {
         BackupStages.Stage copies =

@@ -21,10 +21,12 @@ import io.keyflow.runtime.Clock;
 import io.keyflow.runtime.NodeEnvironment;
 import io.keyflow.runtime.Scheduler;
 import io.keyflow.state.DetachedKeyGroup;
+import io.keyflow.state.UndoSpill;
 import io.keyflow.worker.backup.BackupService;
 import io.keyflow.worker.backup.Backups;
 import io.keyflow.worker.backup.HandoffStreams;
 import io.keyflow.worker.backup.LogParts;
+import io.keyflow.worker.cache.DiskUndoSpill;
 import io.keyflow.worker.memory.MemoryQuota;
 import io.keyflow.worker.memory.WorkerMemory;
 import io.keyflow.worker.segment.SegmentService;
@@ -69,6 +71,7 @@ public final class TaskGraph implements Dataflow {
   private final NodeEnvironment environment;
   private final WorkerMemory memory;
   private final SegmentService segments;
+  private final UndoSpill undoSpill;
   private final CurrentTables tables;
   private final EpochFactory epochs;
 
@@ -113,7 +116,12 @@ public final class TaskGraph implements Dataflow {
     this.environment = environment;
     this.memory = memory;
     this.segments = segments;
-    job = new JobRuntime(environment, settings, code, JobSchema.of(code.graph()), null);
+    undoSpill =
+        new DiskUndoSpill(
+            environment.getDisk(),
+            environment.getMeterRegistry(),
+            () -> memory.getLimits().stateCapacityBytes() / settings.keyedTaskCount() / 2);
+    job = new JobRuntime(environment, settings, code, JobSchema.of(code.graph()), undoSpill, null);
     job.exportMeters();
     tasks = job.getTasks();
     resubmissionTask = job.getResubmissionTask();
@@ -324,7 +332,7 @@ public final class TaskGraph implements Dataflow {
 
   @Override
   public JobPreparation prepareJob(WorkerJob code, JobSchema schema, JobPreparation.Plan plan) {
-    var prepared = new JobRuntime(environment, settings, code, schema, job);
+    var prepared = new JobRuntime(environment, settings, code, schema, undoSpill, job);
     backups.setPreparedJob(prepared.getBackupStages());
     preparer =
         new JobPreparer(prepared, settings, controlExecutor, this::createLocalEpochFactory, plan);

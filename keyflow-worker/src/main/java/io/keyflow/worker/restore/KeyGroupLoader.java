@@ -1,6 +1,5 @@
 package io.keyflow.worker.restore;
 
-import io.keyflow.worker.cache.CacheReader;
 import io.keyflow.api.connector.CheckpointStore;
 import io.keyflow.checkpoint.CheckpointReader;
 import io.keyflow.checkpoint.CorruptCheckpointException;
@@ -13,6 +12,7 @@ import io.keyflow.runtime.Backoff;
 import io.keyflow.runtime.NodeEnvironment;
 import io.keyflow.runtime.Scheduler;
 import io.keyflow.state.DetachedKeyGroup;
+import io.keyflow.worker.cache.CacheReader;
 import io.keyflow.worker.dataflow.Dataflow;
 import io.keyflow.worker.dataflow.JobStages;
 import java.io.UncheckedIOException;
@@ -29,7 +29,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Loads the key groups that the current attempt is missing, and hands them to the dataflow. Those
- * of which this worker holds no backup (M11) come from its disk (K12) or the checkpoint store, in parallel.
+ * of which this worker holds no backup (M11) come from its disk (K12) or the checkpoint store, in
+ * parallel.
  *
  * <p>Thread ownership: the control thread. Reads run on the blocking executor.
  *
@@ -252,7 +253,8 @@ public final class KeyGroupLoader {
           .getEventLog()
           .recordEvent(
               "checkpoint_read",
-              Map.of("attempt", attempt.value(), "disk_bytes", diskBytes, "store_bytes", storeBytes));
+              Map.of(
+                  "attempt", attempt.value(), "disk_bytes", diskBytes, "store_bytes", storeBytes));
     }
     diskBytes = 0;
     storeBytes = 0;
@@ -334,12 +336,15 @@ public final class KeyGroupLoader {
               keyGroups,
               read -> readQueue.submitRead(read, isNeeded));
       CompletableFuture<List<DetachedKeyGroup>> result =
-          cache.superviseLoad(batch.loadKeyGroups(
-              environment.getBlockingExecutor(),
-              keyGroup -> loadedJob.createDetachedKeyGroup(stageIndex, keyGroup)), this::freeKeyGroups);
+          cache.superviseLoad(
+              batch.loadKeyGroups(
+                  environment.getBlockingExecutor(),
+                  keyGroup -> loadedJob.createDetachedKeyGroup(stageIndex, keyGroup)),
+              this::freeKeyGroups);
       var _ =
           result.whenComplete(
-              (_, _) -> scheduler.execute(() -> finishBatch(source, stage, keyGroups, batch, result)));
+              (_, _) ->
+                  scheduler.execute(() -> finishBatch(source, stage, keyGroups, batch, result)));
     }
   }
 

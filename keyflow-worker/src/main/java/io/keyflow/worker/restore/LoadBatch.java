@@ -1,14 +1,14 @@
 package io.keyflow.worker.restore;
 
-import io.keyflow.checkpoint.CheckpointObjectReader;
-import io.keyflow.worker.cache.CacheReader;
 import static java.util.Objects.requireNonNull;
 
 import io.keyflow.api.evolution.JobSchema;
 import io.keyflow.api.evolution.StageSchema;
+import io.keyflow.checkpoint.CheckpointObjectReader;
 import io.keyflow.checkpoint.CheckpointReader;
 import io.keyflow.checkpoint.CheckpointReader.ChainLink;
 import io.keyflow.state.DetachedKeyGroup;
+import io.keyflow.worker.cache.CacheReader;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
@@ -155,7 +155,9 @@ final class LoadBatch {
   }
 
   private static long getPrefetchedBytes(ObjectRead read) {
-    return read.readsStore() && read.getSizeBytes() <= MAX_PREFETCHED_BYTES ? read.getSizeBytes() : 0;
+    return read.readsStore() && read.getSizeBytes() <= MAX_PREFETCHED_BYTES
+        ? read.getSizeBytes()
+        : 0;
   }
 
   private void createKeyGroups(IntFunction<DetachedKeyGroup> factory) {

@@ -1,8 +1,6 @@
 package io.keyflow.worker.restore;
 
 import io.keyflow.checkpoint.BlockEntry;
-import java.util.concurrent.CancellationException;
-import java.util.function.Consumer;
 import io.keyflow.checkpoint.BlockStreamConsumer;
 import io.keyflow.checkpoint.CheckpointObjectReader;
 import io.keyflow.checkpoint.CheckpointReader.ChainLink;
@@ -10,6 +8,8 @@ import io.keyflow.protocol.assignment.KeyGroupSets;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.BitSet;
+import java.util.concurrent.CancellationException;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** The blocks that a {@link LoadBatch} needs from one object. Used by one thread at a time. */
@@ -124,7 +124,9 @@ final class ObjectRead {
         copyRejecter.accept(e);
         throw new CancellationException();
       }
-      throw e instanceof IOException failure ? new UncheckedIOException(failure) : (RuntimeException) e;
+      throw e instanceof IOException failure
+          ? new UncheckedIOException(failure)
+          : (RuntimeException) e;
     }
   }
 }

@@ -1,10 +1,9 @@
 package io.keyflow.worker.upload;
 
-import io.keyflow.checkpoint.ObjectNames;
-import io.keyflow.worker.cache.CheckpointCache;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import io.keyflow.api.connector.CheckpointStore;
+import io.keyflow.checkpoint.ObjectNames;
 import io.keyflow.checkpoint.ObjectPart;
 import io.keyflow.protocol.backup.LogPart;
 import io.keyflow.protocol.control.CheckpointAcknowledgement;
@@ -15,6 +14,7 @@ import io.keyflow.protocol.id.CheckpointId;
 import io.keyflow.protocol.manifest.CheckpointObject;
 import io.keyflow.runtime.NodeEnvironment;
 import io.keyflow.runtime.Scheduler;
+import io.keyflow.worker.cache.CheckpointCache;
 import io.keyflow.worker.dataflow.WorkerSnapshot;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.MeterRegistry;
@@ -106,7 +106,12 @@ public final class SnapshotUploader {
   public void uploadSnapshot(
       WorkerSnapshot snapshot, String objectName, Duration delay, Duration spread) {
     queueUpload(
-        new SnapshotUpload(snapshot, List.of(), objectName, createCopy(snapshot, objectName), selectBlockOrders(snapshot)),
+        new SnapshotUpload(
+            snapshot,
+            List.of(),
+            objectName,
+            createCopy(snapshot, objectName),
+            selectBlockOrders(snapshot)),
         delay,
         spread);
   }
@@ -114,7 +119,8 @@ public final class SnapshotUploader {
   /** Like {@link #uploadSnapshot}, at once and with the blocks of other workers. */
   void uploadEntry(WorkerSnapshot entry, List<ObjectPart> parts, String objectName) {
     queueUpload(
-        new SnapshotUpload(entry, parts, objectName, createCopy(entry, objectName), selectBlockOrders(entry)),
+        new SnapshotUpload(
+            entry, parts, objectName, createCopy(entry, objectName), selectBlockOrders(entry)),
         Duration.ZERO,
         Duration.ZERO);
   }
@@ -123,7 +129,8 @@ public final class SnapshotUploader {
    * Takes ownership of {@code entry}, and passes it to {@code receiver} as an object in memory,
    * which is for the writer with the incarnation {@code writer}.
    */
-  void encodePart(WorkerSnapshot entry, String objectName, long writer, Consumer<LogPart> receiver) {
+  void encodePart(
+      WorkerSnapshot entry, String objectName, long writer, Consumer<LogPart> receiver) {
     SnapshotUpload.Copy copy =
         createCopy(
             entry,

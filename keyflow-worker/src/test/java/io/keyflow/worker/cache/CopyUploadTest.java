@@ -20,7 +20,8 @@ class CopyUploadTest {
   private final SimulatedProcess process =
       new SimulatedProcess(events, new SimulatedNetwork(events), "worker");
   private final SimulatedDisk disk = process.getSimulatedDisk();
-  private final WriteQueue queue = new WriteQueue(process.getDisk().getBackgroundExecutor());
+  private final WriteQueue queue =
+      new WriteQueue(process.getDisk().getBackgroundExecutor(), "Failed");
   private CacheDirectory directory = new CacheDirectory(process.getDisk());
 
   @Test

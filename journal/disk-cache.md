@@ -1,0 +1,26 @@
+# The workers' disks as a cache
+
+## The problem
+
+A restart of all nodes read the whole state from the store: 12.3 s for 5.5 GB on a fleet, at the store's limit ([bug 111](bug-111-large-restart.md)). A task that outgrew its undo log needed the store although backups existed ([bug 110](bug-110-needless-fallback.md)).
+
+## Checkpoint blocks
+
+These options were compared by reasoning, not built side by side.
+
+| Question | Chosen | Rejected |
+|---|---|---|
+| What identifies a block? | The name of its object in the store, which has the writer's random incarnation. The sender of a log part uses its writer's name | The checkpoint and the attempt: both repeat if the log and the store return to an old copy together, and a disk from the abandoned future would then give a wrong answer. The store's index: a request for each object |
+| What is kept? | The worker's own blocks, as they are compressed for the upload | Whole objects: a log writer would hold the changes of 13 workers on `peyto`. A snapshot of its own: a second encoding and compression |
+| How is it written? | Copied to a bounded queue. A copy that overflows it is discarded | In the upload's thread: a stalled disk would stop checkpoints |
+| What is deleted? | Whatever the latest snapshot's manifest does not list, for two reads per worker and snapshot | Inferring that from the worker's own uploads: it needs no request, but must know which were aborted, and loses all after a rolling restart |
+| Who gets a key group? | The worker whose disk had it at its last sweep | The previous assignment by name: it shrinks while nodes are stopped one by one, and names do not follow disks |
+| Key groups that moved | Read from the store, until their next base: 10 snapshots under load | Downloading their blocks: that competes with checkpoints exactly when the store is slow |
+
+The manifests still come from the store, in two to four small reads. The test of bug 111 had modelled a saturated store as 6 s for every request, so those alone kept it at 46 s. It now delays blocks by 18 s and manifests by 0.5 s.
+
+## Undo records
+
+Beyond its memory limit, the log hands its oldest 256 KiB to a background writer, and keeps the checksum in memory. So the task never waits for a write. If half the limit is unwritten, the oldest barriers are dropped as before.
+A rollback reads those files on the task's thread. A resumable rollback would avoid that, but the files are seconds old and normally in the page cache, and a task that a stalled disk blocks is evicted like any other.
+With a spill, the 64 MiB need not fit every worker, so the limit is now at most half of the state capacity, divided among a stage's tasks.
