@@ -20,6 +20,7 @@ public final class ColdRecord {
 
   static final int NOT_COMPRESSED = 0;
 
+  private static final int MAX_KEY_BYTES = 0xFFFF;
   private static final LZ4SafeDecompressor DECOMPRESSOR =
       LZ4Factory.fastestInstance().safeDecompressor();
 
@@ -39,6 +40,10 @@ public final class ColdRecord {
   private ColdRecord(ColdAddress address, ByteReader input) {
     this.address = address;
     key = input.readBytes(input.readVarInt());
+    if (key.length > MAX_KEY_BYTES) {
+      throw new DecodeException(
+          "the key has %d bytes; the limit is %d".formatted(key.length, MAX_KEY_BYTES));
+    }
     version = input.readVarLong();
     contents = readContents(input);
     states = readStates(new ByteReader(contents));

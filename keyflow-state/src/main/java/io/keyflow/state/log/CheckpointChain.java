@@ -23,6 +23,14 @@ final class CheckpointChain {
   /** A base is replaced after 1 to 2 times this many snapshots, so that old objects can expire. */
   static final int MIN_FORCED_BASE_AGE = 32;
 
+  /**
+   * A base that is mostly stubs may become this many times as old, if they take at least {@link
+   * #MIN_LONG_LIVED_STUB_BYTES}. They rarely change, so a new base would mostly repeat the old one.
+   */
+  static final int STUB_BASE_AGE_FACTOR = 4;
+
+  private static final int MIN_LONG_LIVED_STUB_BYTES = 256 << 10;
+
   /** Neighboring key groups share a forced age, so that their blocks stay in one ranged read. */
   private static final int KEY_GROUPS_PER_AGE = 16;
 
@@ -118,9 +126,16 @@ final class CheckpointChain {
     if (hugeSeedRun != null && !hugeSeedRun.isReleased()) {
       return false; // The memory limit has room for one copy of the key group, not for two (L9).
     }
-    int maxAge = MIN_FORCED_BASE_AGE + group.getId() / KEY_GROUPS_PER_AGE % MIN_FORCED_BASE_AGE;
-    return snapshots.countAfter(durable.baseCheckpointId()) + 1 >= maxAge
+    return snapshots.countAfter(durable.baseCheckpointId()) + 1 >= computeMaxBaseAge()
         || durable.deltaBytes() + 2 * deltaBytes > group.getEntryBytes() * 3 / 2;
+  }
+
+  private int computeMaxBaseAge() {
+    int maxAge = MIN_FORCED_BASE_AGE + group.getId() / KEY_GROUPS_PER_AGE % MIN_FORCED_BASE_AGE;
+    long stubBytes = group.getEntryBytes() - group.getHotBytes();
+    return stubBytes >= Math.max(MIN_LONG_LIVED_STUB_BYTES, group.getHotBytes())
+        ? maxAge * STUB_BASE_AGE_FACTOR
+        : maxAge;
   }
 
   /** Returns true if the snapshot after the one with this ID would need a base. */

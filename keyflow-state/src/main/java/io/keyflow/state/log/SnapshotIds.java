@@ -12,7 +12,8 @@ import java.util.TreeSet;
 final class SnapshotIds {
   static final long NONE = -1;
 
-  private static final int MAX_ID_COUNT = 2 * CheckpointChain.MIN_FORCED_BASE_AGE;
+  private static final int MAX_ID_COUNT =
+      2 * CheckpointChain.MIN_FORCED_BASE_AGE * CheckpointChain.STUB_BASE_AGE_FACTOR;
 
   private final TreeSet<Long> ids = new TreeSet<>();
   private long latestId = NONE;

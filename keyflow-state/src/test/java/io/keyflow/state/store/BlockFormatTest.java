@@ -1,7 +1,5 @@
 package io.keyflow.state.store;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -9,9 +7,6 @@ import com.code_intelligence.jazzer.junit.FuzzTest;
 import io.keyflow.state.CorruptBlockException;
 import io.keyflow.state.DetachedKeyGroup;
 import io.keyflow.state.memory.Allocator;
-import java.io.IOException;
-import java.io.InputStream;
-import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HexFormat;
@@ -22,9 +17,9 @@ import org.junit.jupiter.api.Test;
 
 /** Blocks of every format version stay readable, and malformed blocks fail cleanly. */
 class BlockFormatTest {
-  private static final byte[] BASE = readSample("v1-base");
-  private static final byte[] DELTA = readSample("v1-delta");
-  private static final byte[] HELD = readSample("v2-held");
+  private static final byte[] BASE = Samples.readSample("block-v1-base");
+  private static final byte[] DELTA = Samples.readSample("block-v1-delta");
+  private static final byte[] HELD = Samples.readSample("block-v2-held");
 
   private final StoreFactory factory = new StoreFactory(TestStore.LAYOUT, 1);
 
@@ -80,7 +75,7 @@ class BlockFormatTest {
     var laterFactory = new StoreFactory(TakeOverTest.createLayout(1), 1);
     var keys = new ArrayList<KeyModel>();
     try (DetachedKeyGroup group = laterFactory.createDetachedKeyGroup(300)) {
-      applyBlock(group, readSample("v3-versions"));
+      applyBlock(group, Samples.readSample("block-v3-versions"));
       laterFactory.visitContents(
           group,
           key -> keys.add(KeyModel.decodeSlots(key.elementsBySlot()::get)),
@@ -108,7 +103,7 @@ class BlockFormatTest {
 
   @Test
   void everySingleByteChangeIsAppliedOrRejected() {
-    for (byte[] sample : List.of(BASE, DELTA, HELD)) {
+    for (byte[] sample : List.of(BASE, DELTA, HELD, Samples.readSample("block-v4-stubs"))) {
       for (int index = 0; index < sample.length * 256; index++) {
         byte[] changed = sample.clone();
         changed[index / 256] = (byte) index;
@@ -123,7 +118,9 @@ class BlockFormatTest {
     try (DetachedKeyGroup group = factory.createDetachedKeyGroup(300)) {
       applyBlock(group, BASE);
       applyBlock(group, block);
-      factory.visitContents(group, _ -> {}, _ -> {}, _ -> {});
+      if (group.listSegments().isEmpty()) {
+        factory.visitContents(group, _ -> {}, _ -> {}, _ -> {});
+      }
       assertThat(group.getSizeBytes()).isLessThan(4096 + 100L * block.length);
     } catch (CorruptBlockException e) {
       assertThat(e).hasMessageStartingWith("Cannot restore key group 300");
@@ -141,16 +138,5 @@ class BlockFormatTest {
 
   private static void applyBlock(DetachedKeyGroup group, byte[] block) {
     group.applyBlock(1, block, 0, block.length);
-  }
-
-  private static byte[] readSample(String name) {
-    try (InputStream input =
-        requireNonNull(
-            BlockFormatTest.class.getResourceAsStream("/samples/block-" + name + ".hex"))) {
-      return HexFormat.of()
-          .parseHex(new String(input.readAllBytes(), UTF_8).replaceAll("#.*|\\s", ""));
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
-    }
   }
 }

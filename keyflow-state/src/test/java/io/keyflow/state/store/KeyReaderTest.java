@@ -56,6 +56,23 @@ class KeyReaderTest {
   }
 
   @Test
+  void concurrentReadsOfAKeyThatIsOffloadedAndLoadedAreConsistentAndMonotonic() throws Exception {
+    writeHotKey();
+    try (ExecutorService executor = Executors.newSingleThreadExecutor()) {
+      Future<?> reads = executor.submit(this::readHotKey);
+      while (!reads.isDone()) {
+        if (eventCount < 20_000) { // Bounds the memory of the segments.
+          writeHotKey();
+          test.offloadAllKeys();
+          test.segments.compactSegments(test.store, test.store.getColdKeys().listSegments());
+          test.runCheckpoint();
+        }
+      }
+      reads.get();
+    }
+  }
+
+  @Test
   void readsDuringAnEventSeeTheStateBeforeIt() {
     test.addElement("key", TestStore.VALUE, "before");
     test.beginTransaction("key").addElement(TestStore.VALUE, Codecs.STRING, "after");

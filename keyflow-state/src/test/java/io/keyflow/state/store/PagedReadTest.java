@@ -175,6 +175,26 @@ class PagedReadTest {
     }
   }
 
+  @Test
+  void continuesInAColdKeyAcrossCompactionsAndItsLoad() {
+    List<String> elements = listElements(5 * PAGE_SIZE);
+    elements.forEach(element -> putEntry(KEY, MAP, element));
+    elements.forEach(element -> test.addElement(KEY, LIST, element));
+    IntConsumer moveKey =
+        pageIndex -> {
+          if (pageIndex == 0) {
+            test.segments.compactSegments(test.store, test.store.getColdKeys().listSegments());
+          } else if (pageIndex == 2) {
+            test.beginTransaction(KEY);
+          }
+        };
+
+    test.offloadAllKeys();
+    assertThat(readAllPages(LIST, moveKey)).isEqualTo(elements);
+    test.offloadAllKeys();
+    assertThat(readAllPages(MAP, moveKey)).containsExactlyInAnyOrderElementsOf(elements);
+  }
+
   private static List<String> listElements(int count) {
     return IntStream.range(0, count).mapToObj(index -> "e" + index).toList();
   }
@@ -188,7 +208,12 @@ class PagedReadTest {
     reader.setSizeLimit(8 << 10);
     KeyReader.Result result;
     do {
-      result = reader.readPage(0, KEY.getBytes(UTF_8), 0, KEY.length(), slot, cursor, PAGE_SIZE);
+      result =
+          test.runRead(
+              reader,
+              () ->
+                  reader.readPage(
+                      0, KEY.getBytes(UTF_8), 0, KEY.length(), slot, cursor, PAGE_SIZE));
     } while (result == KeyReader.Result.BUSY);
     assertThat(result).isEqualTo(KeyReader.Result.FOUND);
     return reader.getPage();

@@ -75,6 +75,9 @@ class SortedMapTest {
           transaction.commit(0);
         }
       }
+      if (step % 13 == 0) {
+        test.offloadAllKeys();
+      }
       KeyReader reader = test.store.createReader();
       NavigableMap<String, String> expected = model;
       assertThat(test.readKey(reader, KEY, () -> checkRange(reader, expected, random, keyCount)))

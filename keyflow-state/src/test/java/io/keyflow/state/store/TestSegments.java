@@ -10,13 +10,13 @@ import io.keyflow.state.cold.SegmentUsage;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
-import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 
 /** The durable segments of one or more stores. */
 final class TestSegments {
-  private final Map<SegmentId, byte[]> bytesById = new TreeMap<>();
+  private final Map<SegmentId, byte[]> bytesById = new ConcurrentHashMap<>();
   private long lastNonce;
   private long writtenBytes;
 
