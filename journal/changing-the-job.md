@@ -52,5 +52,17 @@ blocked in every call was refused only after 95 s, because its task answered the
 
 A candidate that exhausted the heap in every call was refused, but in one run on an overloaded machine the running job had a recovery meanwhile, probably because of the full collections. The warm-up now ends at the first such error that it sees, but a second run still had the recovery.
 
+Now a task makes no call after that error, and none after the live heap has grown by half of what was free: a job that leaked 4 MiB per call had stopped every worker.
+One call that fills the heap still does. A child process would isolate it, but needs a second heap and a second copy of the tables within the worker's memory limit.
+That test also showed that a job whose warm-up had stopped all workers was then deployed, because no worker was left to be unprepared.
+
 One run of `DeploymentLeakIT` on an overloaded machine kept one class loader, but no graph and no task. Query threads then had the job's loader as their context loader all
 the time, and a thread that one of them starts inherits it. That explains the result, but no heap dump confirms it. They now have it only inside a view.
+
+## Backlogs and refused queries
+
+A backlog of an added source, or of the running job, refused all keys for a second: the new tasks did not know how far the old ones had read, so only a small lag proved that the replay had ended.
+The old source tasks now pass their positions on, an added source has no replay, and the lag no longer counts. Overdue timers that wait for the backlog (T1) still take that second, because the old job may have fired them.
+
+A query could be refused instead of waiting for four reasons: the wait ended after 300 ms; the attempt began between the check and the read; a witness's refusal of the old lease
+outlasted the wait, for the whole pipeline; and an `MGET` had keys on both sides of the switch.

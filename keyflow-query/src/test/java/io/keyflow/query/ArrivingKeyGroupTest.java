@@ -41,6 +41,37 @@ class ArrivingKeyGroupTest {
     }
   }
 
+  @Test
+  void delaysAQueryWhoseReadARecoveryInterrupts() throws IOException {
+    try (var node = new FakeNode();
+        var connection = new RawConnection(node.getAddress().getRespEndpoint())) {
+      node.startRecoveryAtNextRead();
+      connection.sendBytes("GET a\n");
+      await().until(() -> node.getArrivingQueryCount() > 0);
+
+      node.setReady(true);
+      node.setKeyGroupsArriving(false);
+
+      assertThat(connection.readReply()).startsWith("{\"key\":\"a\"");
+    }
+  }
+
+  @Test
+  void readsAllKeysAgainIfARecoveryBeginsBetweenTwo() throws IOException {
+    try (var node = new FakeNode();
+        var connection = new RawConnection(node.getAddress().getRespEndpoint())) {
+      node.setReadListener(_ -> node.setTable(FakeNode.createTable("cluster", 2, node)));
+      assertThat(connection.executeCommand("MGET", "{a}1", "{a}2", "{a}3"))
+          .containsSubsequence("{a}1", "{a}2", "{a}3")
+          .containsOnlyOnce("{a}1")
+          .containsOnlyOnce("{a}3")
+          .doesNotContain("\"attempt\":1");
+
+      node.setReadListener(_ -> node.setTable(FakeNode.createTable("cluster", 3, node)));
+      assertThat(connection.executeCommand("EXISTS", "{a}1", "{a}2", "{a}3")).isEqualTo(":3");
+    }
+  }
+
   /** R4. */
   @Test
   void delaysOnlyTheReadsOfAKeyThatIsReplayed() throws IOException {

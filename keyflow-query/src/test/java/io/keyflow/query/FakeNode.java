@@ -58,6 +58,7 @@ public final class FakeNode implements QueryBackend, AutoCloseable {
   private volatile byte[] largeValue = LARGE_VALUE;
   private volatile List<String> viewProblems = List.of();
   private volatile boolean areKeyGroupsArriving;
+  private volatile boolean isRecoveryPending;
   private volatile String replayedKey = "";
   private volatile boolean isDefaultViewLarge;
   private volatile boolean isJobSuspended;
@@ -121,6 +122,11 @@ public final class FakeNode implements QueryBackend, AutoCloseable {
   public void setKeyGroupsArriving(boolean areArriving) {
     areKeyGroupsArriving = areArriving;
     server.notifyStatusChanged();
+  }
+
+  /** Begins a recovery between a query's check for one and its read. */
+  public void startRecoveryAtNextRead() {
+    isRecoveryPending = true;
   }
 
   public void setJoiningWorkers(List<Endpoint> addresses) {
@@ -346,6 +352,11 @@ public final class FakeNode implements QueryBackend, AutoCloseable {
 
   private boolean readKey(
       int viewIndex, int keyGroup, byte[] key, int keyLength, ReadResult result) {
+    if (isRecoveryPending) {
+      isRecoveryPending = false;
+      ready = false;
+      areKeyGroupsArriving = true;
+    }
     long readVersion = version.get();
     LocationTable served = table;
     if (!ready

@@ -62,12 +62,11 @@ class MultiKeyReadTest {
     }
   }
 
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void returnsOneErrorIfRecoveryStartsBetweenTwoKeys(boolean hasRecovered) throws IOException {
+  @Test
+  void returnsOneErrorIfRecoveryStartsBetweenTwoKeys() throws IOException {
     node.setReadListener(
         _ -> {
-          node.setReady(hasRecovered);
+          node.setReady(false);
           node.setTable(FakeNode.createTable("cluster", 2, node));
         });
 

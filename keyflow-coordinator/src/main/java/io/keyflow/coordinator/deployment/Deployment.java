@@ -60,6 +60,11 @@ final class Deployment {
   private Optional<PreparedJob> preparation = Optional.empty();
   private Optional<JobChange> dueChange = Optional.empty();
 
+  /** Whether the running job served when the warm-ups began, and none of them has passed yet. */
+  private boolean awaitsFirstWarmUp;
+
+  private boolean hasWarmUpStarted;
+
   /** The attempt that this deployment has proposed, until the log shows the outcome. */
   private AttemptId proposedAttempt = AttemptId.NONE;
 
@@ -195,6 +200,11 @@ final class Deployment {
                   ? new PreparedJob(change.job(), List.of())
                   : PreparedJob.rewindSplits(
                       change, context.getMetadata().getInput(), loaded.earlierInput()));
+      awaitsFirstWarmUp =
+          !request.skipWarmUp()
+              && MetadataQueries.isServing(context.getMetadata())
+              && membership.getSuspects().isEmpty()
+              && !membership.isJobStopped();
       changePhase(request.check() ? DeploymentPhase.CHECKED : DeploymentPhase.PREPARING, "");
     }
   }
@@ -222,10 +232,21 @@ final class Deployment {
     JobDescriptor job = preparation.orElseThrow().job();
     Optional<String> failure = findWorkerFailure(job);
     Optional<String> unprepared = describeUnpreparedWorkers(job);
+    awaitsFirstWarmUp &=
+        membership.getWorkers().stream().noneMatch(worker -> worker.canRunJob(job));
+    hasWarmUpStarted |=
+        membership.getWorkers().stream()
+            .anyMatch(worker -> !worker.getJobStatus(job).getFingerprint().isEmpty());
     if (!running.equals(loaded.previous())) {
       refuseJob("A restore or a restart has changed the job meanwhile. Repeat the command.");
     } else if (failure.isPresent()) {
       refuseJob(failure.get());
+    } else if (awaitsFirstWarmUp
+        && hasWarmUpStarted
+        && membership.isJobStopped()
+        && !context.getMetadata().getSuspended()) {
+      refuseJob(
+          "All workers have stopped during the warm-up of the new job, which may be the cause. Check their logs.");
     } else if (unprepared.isPresent()) {
       changePhase(DeploymentPhase.PREPARING, unprepared.get());
     } else if (loaded.isSurveyOutdated(context.getMetadata())) {

@@ -2,6 +2,8 @@ package io.keyflow.coordinator.metadata;
 
 import io.keyflow.protocol.metadata.ClusterMetadata;
 import io.keyflow.protocol.metadata.StartAttempt;
+import java.util.HashSet;
+import java.util.Set;
 
 /** The changes of the replicated state that concern the job (J1). */
 record JobTransitions(ClusterMetadata current, ClusterMetadata.Builder next) {
@@ -14,6 +16,14 @@ record JobTransitions(ClusterMetadata current, ClusterMetadata.Builder next) {
           .setLastCheckpointId(lastCheckpointId);
     }
     command.getAddedStagesList().forEach(stage -> next.putAddedStages(stage, lastCheckpointId));
+    Set<String> continuedSources = new HashSet<>(current.getJob().getSourcesList());
+    command
+        .getSplitChanges()
+        .getMovesList()
+        .forEach(move -> continuedSources.add(move.getTo().getSource()));
+    command.getJob().getSourcesList().stream()
+        .filter(source -> !continuedSources.contains(source))
+        .forEach(next.getAttemptBuilder()::addAddedSources);
     // A leader that adopted one of these uploads would describe it as the new job's.
     next.setJob(command.getJob())
         .clearPendingCheckpointId()

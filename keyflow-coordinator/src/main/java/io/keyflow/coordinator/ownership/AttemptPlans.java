@@ -91,6 +91,7 @@ final class AttemptPlans {
         .setHasCatchUpOffsets(hasCatchUpOffsets)
         .setJobFingerprint(context.getMetadata().getJob().getFingerprint())
         .addAllAddedStages(addedStages)
+        .addAllAddedSources(context.getMetadata().getAttempt().getAddedSourcesList())
         .addAllWarmUpSplits(listWarmUpSplits(worker))
         .setInput(
             startInput.toBuilder()

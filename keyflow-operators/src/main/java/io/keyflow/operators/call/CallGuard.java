@@ -6,6 +6,7 @@ import java.lang.management.ManagementFactory;
 import java.lang.management.ThreadInfo;
 import java.time.Duration;
 import java.util.Optional;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -41,6 +42,9 @@ public final class CallGuard {
   private volatile long cancelledCallNumber = NO_CALL;
   private volatile long retryCallNumber = NO_CALL;
   private volatile @Nullable Thread thread;
+
+  private volatile @Nullable BooleanSupplier heapGrowthCheck;
+  private volatile @Nullable OutOfMemoryError heapExhaustion;
 
   // Guarded by this.
   private @Nullable CallTimeoutException timeout;
@@ -78,8 +82,39 @@ public final class CallGuard {
     retryCallNumber = callNumber + 1;
   }
 
+  /**
+   * Protects the heap from a job that is only being tested, unless {@code growthCheck} is null. All
+   * calls then fail once that check has held, or one has thrown an {@link OutOfMemoryError}: each
+   * further one would stop the process for several full collections. Any thread may call this.
+   */
+  public void setHeapGrowthCheck(@Nullable BooleanSupplier growthCheck) {
+    heapGrowthCheck = growthCheck;
+    heapExhaustion = null;
+  }
+
+  /** Returns the error that has stopped the calls, if any has. Any thread may call this. */
+  public Optional<OutOfMemoryError> findHeapExhaustion() {
+    return Optional.ofNullable(heapExhaustion);
+  }
+
+  /** The caller must pass what this throws to {@link #endCall}, as the failure of the call. */
   public void beginCall() {
     CALL_NUMBER.setOpaque(this, callNumber + 1);
+    BooleanSupplier growthCheck = heapGrowthCheck;
+    if (growthCheck != null) {
+      checkHeap(growthCheck);
+    }
+  }
+
+  private void checkHeap(BooleanSupplier growthCheck) {
+    OutOfMemoryError error = heapExhaustion;
+    if (error != null) {
+      throw error;
+    }
+    if (growthCheck.getAsBoolean()) {
+      throw new OutOfMemoryError(
+          "The job retains over half of the worker's free heap. If it needs that much, give the workers a larger heap, or use --skip-warm-up");
+    }
   }
 
   /**
@@ -95,6 +130,7 @@ public final class CallGuard {
     var _ = Thread.interrupted();
     if (failure instanceof OutOfMemoryError error) {
       HeapExhaustion.haltIfPermanent(error);
+      heapExhaustion = heapGrowthCheck == null ? null : error;
     }
     return cancelledCallNumber == NO_CALL ? failure : resolveCancellation(failure);
   }

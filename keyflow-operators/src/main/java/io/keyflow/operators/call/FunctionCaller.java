@@ -88,8 +88,8 @@ public final class FunctionCaller<O> {
   public @Nullable Throwable processEvent(int inputIndex, byte[] array, int offset, int length) {
 
     Throwable failure = null;
-    guard.beginCall();
     try {
+      guard.beginCall();
       callFunction(stage.inputs().get(inputIndex), array, offset, length);
       updateIndexesAfterWrites();
     } catch (Throwable e) {
@@ -109,8 +109,8 @@ public final class FunctionCaller<O> {
         0);
 
     Throwable failure = null;
-    guard.beginCall();
     try {
+      guard.beginCall();
       stage.timerFunction().onTimer(domain, timestamp, context);
       updateIndexesAfterWrites();
     } catch (Throwable e) {
@@ -127,8 +127,8 @@ public final class FunctionCaller<O> {
   public @Nullable Throwable updateIndexes() {
     metadata.set(0, 0, RecordLayout.NO_SPLIT, 0);
     Throwable failure = null;
-    guard.beginCall();
     try {
+      guard.beginCall();
       requireNonNull(indexWriter).updateEntries(context, this::emitIndexUpdate);
     } catch (Throwable e) {
       failure = e;

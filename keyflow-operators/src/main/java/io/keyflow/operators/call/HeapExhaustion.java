@@ -1,5 +1,7 @@
 package io.keyflow.operators.call;
 
+import java.util.function.BooleanSupplier;
+
 /**
  * Tells a call of the job's code that allocated too much from a heap that stays full. The first is
  * a failure of that call, because its input would otherwise stop every worker in turn. Only a
@@ -15,13 +17,15 @@ public final class HeapExhaustion {
 
   /** Stops the process if the heap is still full after the call that threw {@code error}. */
   public static void haltIfPermanent(OutOfMemoryError error) {
-    if (isHeapFull()) {
-      // What the call allocated is garbage by now, but counts as used until a collection.
-      System.gc();
-      if (isHeapFull()) {
-        haltProcess(error);
-      }
+    if (exceedsLiveBytes((long) (MAX_LIVE_FRACTION * Runtime.getRuntime().maxMemory()))) {
+      haltProcess(error);
     }
+  }
+
+  /** Returns a check of whether the live objects have taken over half of the heap that is free. */
+  public static BooleanSupplier createGrowthCheck() {
+    long limitBytes = (getUsedBytes() + Runtime.getRuntime().maxMemory()) / 2;
+    return () -> exceedsLiveBytes(limitBytes);
   }
 
   /** Stops the process. Printing the cause may fail for lack of memory. */
@@ -35,8 +39,16 @@ public final class HeapExhaustion {
     }
   }
 
-  private static boolean isHeapFull() {
+  private static boolean exceedsLiveBytes(long limitBytes) {
+    if (getUsedBytes() <= limitBytes) {
+      return false;
+    }
+    System.gc(); // Garbage counts as used until a collection.
+    return getUsedBytes() > limitBytes;
+  }
+
+  private static long getUsedBytes() {
     Runtime runtime = Runtime.getRuntime();
-    return runtime.totalMemory() - runtime.freeMemory() > MAX_LIVE_FRACTION * runtime.maxMemory();
+    return runtime.totalMemory() - runtime.freeMemory();
   }
 }

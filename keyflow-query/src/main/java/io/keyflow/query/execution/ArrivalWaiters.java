@@ -25,11 +25,13 @@ final class ArrivalWaiters {
     this.timeoutNanos = timeoutNanos;
   }
 
-  /** Returns whether {@code connection} must wait until its query is resumed. */
-  boolean tryAddConnection(ScheduledConnection connection) {
-    if (hasTimedOut) {
-      return false;
-    }
+  /** Returns whether no query may wait until the node's status changes. */
+  boolean hasTimedOut() {
+    return hasTimedOut;
+  }
+
+  /** Resumes the query of {@code connection} at the next change of status, or at the timeout. */
+  void addConnection(ScheduledConnection connection) {
     connections.add(connection);
     if (!isTimeoutScheduled) {
       isTimeoutScheduled = true;
@@ -39,7 +41,6 @@ final class ArrivalWaiters {
               .eventLoop()
               .schedule(this::onTimeout, timeoutNanos, TimeUnit.NANOSECONDS);
     }
-    return true;
   }
 
   void onStatusChanged() {

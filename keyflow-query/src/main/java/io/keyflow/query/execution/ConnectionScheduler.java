@@ -97,7 +97,11 @@ public final class ConnectionScheduler {
 
   /** Returns whether a query of {@code connection} must wait for a handoff or a recovery. */
   boolean awaitKey(Query query, ScheduledConnection connection) {
-    return executor.shouldAwaitKey(query) && arrivalWaiters.tryAddConnection(connection);
+    if (arrivalWaiters.hasTimedOut() || !executor.shouldAwaitKey(query)) {
+      return false;
+    }
+    arrivalWaiters.addConnection(connection);
+    return true;
   }
 
   WaitingReads getWaitingReads() {

@@ -233,8 +233,7 @@ public abstract class ScheduledConnection extends ChannelInboundHandlerAdapter {
   protected final boolean tryExecuteQuery(Query query, long waitStartNanos) {
     QueryExecutor executor = getExecutor();
     slot.recordActivity(Rank.HAS_READ_STATE, executor.getClockNanos());
-    if (scheduler.awaitKey(query, this)) {
-      isQuerySuspended = true;
+    if (awaitKey(query)) {
       return false;
     }
     Decision decision =
@@ -245,7 +244,21 @@ public abstract class ScheduledConnection extends ChannelInboundHandlerAdapter {
       isQuerySuspended = true;
       return false;
     }
-    return tryRead(query, waitStartNanos, decision == Decision.READ);
+    // A recovery can begin between the first check and the read.
+    return tryRead(query, waitStartNanos, decision == Decision.READ)
+        && !(executor.getOutcome() == Outcome.RECOVERING && awaitKey(query));
+  }
+
+  /** Returns whether the query is suspended until the end of a handoff or a recovery. */
+  private boolean awaitKey(Query query) {
+    if (!scheduler.awaitKey(query, this)) {
+      return false;
+    }
+    isQuerySuspended = true;
+    if (confirmation != null) {
+      confirmation.forgetRefusal();
+    }
+    return true;
   }
 
   /** A wait for a core does not count, or a starved thread would send each reply separately. */

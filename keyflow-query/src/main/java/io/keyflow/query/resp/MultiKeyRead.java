@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * An {@code MGET} or {@code EXISTS} in progress, which may take several turns. Its request stays at
  * the start of the input meanwhile. The reply is buffered, so that it consists of answers of one
- * attempt, or else is one error that a stock client can retry.
+ * attempt, or else is one error that a stock client can retry. It starts again in a later attempt.
  *
  * <p>A large reply reserves its memory in the {@link ReadPool} until the socket has accepted it,
  * and does not count against the budget that closes connections.
@@ -88,7 +88,7 @@ final class MultiKeyRead {
   }
 
   void addEnvelopeChunk(byte[] envelope, int offset, int length) {
-    if (returnsEnvelopes && !hasFailed && pendingReservation == null) {
+    if (returnsEnvelopes && !hasFailed && answerCount > 0) {
       envelopes.writeBulkChunk(envelope, offset, length);
     }
   }
@@ -113,6 +113,11 @@ final class MultiKeyRead {
   /** Returns whether the reply counts against the limit of large replies. */
   boolean hasReservation() {
     return reservedBytes > 0 && !isReservationSmall;
+  }
+
+  /** Returns the index of the key whose result comes next. It is 0 again after a restart. */
+  int getNextKeyIndex() {
+    return answerCount;
   }
 
   boolean needsResult() {
@@ -171,7 +176,8 @@ final class MultiKeyRead {
     if (!result.isAnswer()) {
       ReadReplies.writeError(query, result, writer);
     } else if (answerCount > 0 && result.getAttempt() != attempt) {
-      writer.writeError("TRYAGAIN", "A recovery began between the reads of two keys. Retry.");
+      restartReply();
+      return false;
     } else if (returnsEnvelopes && envelopes.getBufferedBytes() + envelopeBytes > MAX_REPLY_BYTES) {
       writer.writeError(
           "ERR",
@@ -210,9 +216,14 @@ final class MultiKeyRead {
     } else {
       pendingReservation = reservation;
       // A waiting reply holds no memory, and starts again at its first key.
-      envelopes.takeBuffer().release();
-      answerCount = 0;
+      restartReply();
     }
     return reservedBytes > 0;
+  }
+
+  private void restartReply() {
+    envelopes.takeBuffer().release();
+    answerCount = 0;
+    foundCount = 0;
   }
 }

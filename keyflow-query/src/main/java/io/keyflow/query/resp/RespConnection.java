@@ -400,11 +400,13 @@ final class RespConnection extends ScheduledConnection
       return;
     }
     int startIndex = batch.getSize();
+    int startKeyIndex = read.getNextKeyIndex();
     read.collectQueries(input, batch, Math.min(PREFETCH_KEY_COUNT, getMaxReadAheadCount()));
     getExecutor().prefetchKeys(batch, startIndex);
     for (int index = startIndex;
         index < batch.getSize()
             && read.needsResult()
+            && read.getNextKeyIndex() - startKeyIndex == index - startIndex
             && read.getPendingReservation() == null
             && canAnswer()
             && !isTurnOver();

@@ -75,6 +75,17 @@ public final class InputConfirmation {
     return Decision.WAIT;
   }
 
+  /**
+   * Lets the refused input be confirmed again. Call it when its query waits for a recovery, which
+   * has ended the lease that the witness was asked about.
+   */
+  public void forgetRefusal() {
+    if (decidedPosition == requestedPosition) {
+      decidedPosition = confirmedPosition;
+      requestedPosition = confirmedPosition;
+    }
+  }
+
   private void requestConfirmation() {
     long endPosition = receivedPosition;
     if (requestedPosition == endPosition) {

@@ -110,6 +110,24 @@ class LeaseConfirmerTest {
   }
 
   @Test
+  void confirmsARefusedQueryAgainAfterItHasWaitedForARecovery() {
+    startWorker(List.of("x1"), "a1");
+    InputConfirmation connection = receiveQuery();
+    confirmer.flushRequest();
+    term = LeaseTerm.NONE;
+    advanceMillis(10);
+
+    connection.forgetRefusal();
+    renewLease();
+
+    assertThat(connection.checkQuery(1)).isEqualTo(Decision.WAIT);
+    confirmer.flushRequest();
+    renewLease();
+    advanceMillis(10);
+    assertThat(connection.checkQuery(1)).isEqualTo(Decision.READ);
+  }
+
+  @Test
   void processOnTheSameKernelIsNoWitnessUnlessAMajorityOfCoordinatorsIsThereToo() {
     startWorker(List.of("a1", "x1", "y1"), "a1");
     assertThat(confirmer.isWitness('a', true)).isFalse();

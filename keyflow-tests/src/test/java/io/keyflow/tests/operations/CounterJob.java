@@ -5,13 +5,18 @@ import io.keyflow.api.JobBuilder;
 import io.keyflow.api.codec.Codecs;
 import io.keyflow.api.function.KeyedFunction;
 import io.keyflow.api.state.ValueStateDescriptor;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.BiFunction;
 
 /**
  * Counts the events of each key and writes every event to a sink. {@code job.parameters.version}
- * selects the schema of its state, and {@code prefix} renames its source and its sink.
+ * selects the schema of its state, and {@code prefix} renames its source and its sink. Each call
+ * allocates {@code retained-array-count} arrays of {@code retained-bytes}, and never releases them.
  */
 public final class CounterJob implements Job {
+  private static final Queue<byte[]> RETAINED_ARRAYS = new ConcurrentLinkedQueue<>();
+
   public record Event(String key, long id) {}
 
   public record Original(long count, String label, long idSum) {}
@@ -57,8 +62,13 @@ public final class CounterJob implements Job {
   private static <S> void defineCounter(
       JobBuilder job, Class<S> stateType, S initialState, BiFunction<S, Event, S> update) {
     var descriptor = new ValueStateDescriptor<>("counter", Codecs.of(stateType));
+    int allocatedBytes = Integer.parseInt(job.getParameter("retained-bytes", "0"));
+    int arrayCount = Integer.parseInt(job.getParameter("retained-array-count", "0"));
     KeyedFunction<Event, Event> function =
         (event, context) -> {
+          for (int index = 0; index < arrayCount; index++) {
+            RETAINED_ARRAYS.add(new byte[allocatedBytes]);
+          }
           context
               .get(descriptor)
               .set(update.apply(context.get(descriptor).getOrDefault(initialState), event));

@@ -4,12 +4,16 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.keyflow.coordinator.deployment.DeploymentPhase;
 import io.keyflow.coordinator.deployment.DeploymentStatus;
+import io.keyflow.query.backend.BackendReader;
 import io.keyflow.state.memory.Allocator;
+import io.keyflow.tests.simulation.cluster.ClusterSpec;
 import io.keyflow.tests.simulation.cluster.SimulatedDeployer;
 import io.keyflow.tests.simulation.cluster.SimulatedWorker;
 import io.keyflow.tests.simulation.workload.AuditStage;
 import io.keyflow.tests.simulation.workload.JobRevision.Audit;
 import io.keyflow.tests.simulation.workload.JobRevision.Defect;
+import io.keyflow.tests.simulation.workload.JobShape;
+import io.keyflow.testsupport.ExpectedFailure;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -26,6 +30,7 @@ import org.junit.jupiter.params.provider.MethodSource;
 /** Deployments of changed jobs (J1, J2), alone and with a fault at each of their steps. */
 class DeploymentScenarioTest extends SimulationScenario {
   private static final int WORKER_COUNT = 4;
+  private static final Duration MAX_PAUSE = Duration.ofMillis(300);
   private static final List<String> STEPS =
       List.of(
           "deployment_preparing",
@@ -134,6 +139,97 @@ class DeploymentScenarioTest extends SimulationScenario {
     getWorker(0).endDefectHangs();
     deployAndRun(Audit.LAST, false);
     assertThat(getWorker(0).getLoadedJobCount()).isOne();
+    driver.verifyFinalState();
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"FUNCTION_EXHAUSTS_HEAP", "SOURCE_FUNCTION_EXHAUSTS_HEAP"})
+  void warmUpMakesNoCallAfterOneThatHasExhaustedTheHeap(Defect defect) {
+    startDeployableCluster(
+        1, Map.of("worker.keyed-task-count", "1", "worker.source-task-count", "1"));
+    cluster.getProducer().raiseRate();
+    runForSeconds(1);
+
+    DeploymentStatus status = waitForOutcome(deployer.deployJob(Audit.NONE, false, defect));
+
+    assertThat(status.message()).contains("OutOfMemoryError");
+    assertThat(getWorker(0).getHeapExhaustionCount()).isOne();
+  }
+
+  @Test
+  void jobWhoseWarmUpStopsAllWorkersNeverRuns() {
+    startDeployableCluster(2, Map.of());
+    cluster.addEventListener(
+        (_, type) -> {
+          if (type.equals("job_prepared")) {
+            cluster.getWorkers().forEach(worker -> worker.getProcess().killProcess());
+          }
+        });
+
+    DeploymentStatus status = waitForOutcome(deployer.deployJob(Audit.FIRST, false, Defect.NONE));
+
+    assertThat(status.phase()).isEqualTo(DeploymentPhase.REFUSED);
+    cluster.startWorker(0);
+    cluster.startWorker(1);
+    driver.verifyFinalState();
+    assertThat(cluster.getMetadata().getJob().hasCode()).isFalse();
+  }
+
+  @Test
+  void addedSourceThatIsBehindDelaysNoAnswer() {
+    startDeployableCluster(2, Map.of());
+    cluster.getHistorySource().addSplit();
+    cluster.getHistorySource().stallSplit(0);
+
+    assertThat(measurePause(deployer.deployJobWithHistory())).isLessThan(MAX_PAUSE);
+
+    driver.verifyFinalState();
+  }
+
+  @Test
+  void backlogOfTheRunningJobDelaysNoAnswer() {
+    assertShortPauseWithBacklog(new JobShape(true, false, true));
+  }
+
+  @Test
+  @ExpectedFailure(bug = "deployment-with-backlog", message = "the pause")
+  void timersThatWaitForABacklogDelayNoAnswer() {
+    assertShortPauseWithBacklog(JobShape.ALL_FEATURES);
+  }
+
+  private void assertShortPauseWithBacklog(JobShape shape) {
+    createCluster(new ClusterSpec(2, 1, 4, shape, Map.of()));
+    driver.waitUntilServing(1);
+    driver.waitForCheckpoint();
+    deployer = new SimulatedDeployer(cluster);
+    cluster.getSource().stallSplit(0);
+    runForSeconds(3);
+
+    assertThat(measurePause(deployer.deployJob(Audit.NONE, false, Defect.NONE)))
+        .as("the pause")
+        .isLessThan(MAX_PAUSE);
+
+    cluster.getSource().resumeSplit(0);
+    driver.verifyFinalState();
+  }
+
+  @Test
+  void queriesWaitForADeploymentThatTakesLongerThanARecovery() {
+    startDeployableCluster(1, Map.of("source.serve-while-behind", "false"));
+    BackendReader reader = getWorker(0).getController().getQueryBackend().createReader();
+    cluster.addEventListener(
+        (_, type) -> {
+          if (type.equals("job_changed")) {
+            getWorker(0).getSourceOutage().activateFor(Duration.ofMillis(600));
+          }
+        });
+    var _ = deployer.deployJob(Audit.NONE, false, Defect.NONE);
+    driver.waitUntil(() -> "the change of the job", () -> cluster.getEventCount("job_changed") > 0);
+
+    events.runFor(Duration.ofMillis(400));
+
+    assertThat(getWorker(0).isServing()).isFalse();
+    assertThat(reader.isArriving(0)).isTrue();
     driver.verifyFinalState();
   }
 
@@ -255,6 +351,21 @@ class DeploymentScenarioTest extends SimulationScenario {
     DeploymentStatus status = waitForOutcome(deployer.deployJob(audit, hasWideState, Defect.NONE));
     assertThat(status.phase()).as(status.message()).isEqualTo(DeploymentPhase.DEPLOYED);
     runForSeconds(2);
+  }
+
+  /** Returns the time from the first worker's change of the job until all answer again. */
+  private Duration measurePause(CompletableFuture<DeploymentStatus> deployment) {
+    driver.waitUntil(
+        () -> "the change of the job",
+        () -> cluster.getEventCount("job_changed") > 0 || deployment.isDone());
+    Duration pause =
+        driver.waitUntil(
+            () -> "all workers to answer",
+            () ->
+                getAttempt() == 2
+                    && cluster.getWorkers().stream().allMatch(SimulatedWorker::isServing));
+    assertThat(waitForOutcome(deployment).phase()).isEqualTo(DeploymentPhase.DEPLOYED);
+    return pause;
   }
 
   private DeploymentStatus waitForOutcome(CompletableFuture<DeploymentStatus> deployment) {

@@ -36,6 +36,11 @@ final class AttemptRunner {
    */
   private static final Duration MAX_QUERY_WAIT = Duration.ofMillis(300);
 
+  /**
+   * A deployment has lost no worker, so its queries wait for as long as the query server allows.
+   */
+  private static final Duration MAX_DEPLOYMENT_QUERY_WAIT = Duration.ofSeconds(2);
+
   private final ControlSettings settings;
   private final Scheduler scheduler;
   private final Clock clock;
@@ -93,7 +98,9 @@ final class AttemptRunner {
     lifecycle.finishLaunch();
     queryWaitTimer.cancel();
     queryWaitTimer =
-        scheduler.schedule(MAX_QUERY_WAIT, () -> serving.setRecoveringKeyGroups(new BitSet()));
+        scheduler.schedule(
+            jobChange.startsPreparedJob() ? MAX_DEPLOYMENT_QUERY_WAIT : MAX_QUERY_WAIT,
+            () -> serving.setRecoveringKeyGroups(new BitSet()));
     warmUp.onAttemptStarted(progress, plan.getInput());
     warmUpSplits = plan.getWarmUpSplitsList();
     if (plan.hasReplicatedRestore()) {
@@ -106,7 +113,8 @@ final class AttemptRunner {
         progress.assignment.getWorkersCount());
     deathMonitor.startAttempt(progress);
     if (progress.workerIndex >= 0) {
-      catchUpGate.startAttempt(plan.getHasCatchUpOffsets());
+      catchUpGate.startAttempt(
+          plan.getHasCatchUpOffsets(), jobChange.startsPreparedJob() && servesUnchangedKeys(plan));
     } else {
       catchUpGate.cancelWait();
     }

@@ -10,7 +10,8 @@ import java.time.Duration;
  * if it has finished its replay and has a lag under {@code source.catch-up-lag}. The replay's
  * timers, and with {@code source.serve-while-behind} also the lag, are awaited for only {@link
  * #TIMEOUT}, from when every member has its state and the replay has reached any catch-up offsets.
- * Those offsets have no timeout.
+ * Those offsets have no timeout. A deployment answers no key early (R4), so with that setting it
+ * awaits only the replay, and no backlog.
  *
  * <p>Thread ownership: the control thread.
  */
@@ -30,6 +31,7 @@ final class CatchUpGate {
   private long markerNanos = NOT_YET;
   private long jobRestoredNanos = NOT_YET;
   private boolean hasCatchUpOffsets;
+  private boolean awaitsOnlyReplay;
 
   private boolean isWaiting;
   private boolean isCheckScheduled;
@@ -42,7 +44,8 @@ final class CatchUpGate {
   }
 
   /** Without catch-up offsets, the timeout does not wait for markers that follow a backlog. */
-  void startAttempt(boolean newHasCatchUpOffsets) {
+  void startAttempt(boolean newHasCatchUpOffsets, boolean newAwaitsOnlyReplay) {
+    awaitsOnlyReplay = newAwaitsOnlyReplay;
     isWaiting = true;
     hasCatchUpOffsets = newHasCatchUpOffsets;
     markerNanos = NOT_YET;
@@ -97,7 +100,7 @@ final class CatchUpGate {
 
   private boolean isCaughtUp(boolean hasTimedOut) {
     CatchUpSample sample = context.dataflow().sampleCatchUp();
-    return sample.lagMillis() < config.catchUpLag().toMillis()
+    return (awaitsOnlyReplay || sample.lagMillis() < config.catchUpLag().toMillis())
         && (sample.isReplayed() || hasTimedOut);
   }
 

@@ -124,7 +124,8 @@ final class JobController {
     }
     // A worker that has just become a standby may change its job, and a candidate may be waiting.
     context.scheduler().execute(this::advanceJobs);
-    return new DataflowPlan.JobChange(startsPreparedJob, attempt.getAddedStagesList());
+    return new DataflowPlan.JobChange(
+        startsPreparedJob, attempt.getAddedStagesList(), attempt.getAddedSourcesList());
   }
 
   void addReport(WorkerReport.Builder report) {

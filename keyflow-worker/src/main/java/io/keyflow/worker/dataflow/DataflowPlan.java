@@ -34,9 +34,11 @@ public record DataflowPlan(
    * @param startsPreparedJob whether the job of {@link Dataflow#prepareJob} replaces the present
    *     one
    * @param addedStages those that the restored checkpoint lacks
+   * @param addedSources those whose data the previous attempt's job has not read
    */
-  public record JobChange(boolean startsPreparedJob, List<String> addedStages) {
-    public static final JobChange NONE = new JobChange(false, List.of());
+  public record JobChange(
+      boolean startsPreparedJob, List<String> addedStages, List<String> addedSources) {
+    public static final JobChange NONE = new JobChange(false, List.of(), List.of());
   }
 
   /** Creates a plan that restores no replicated checkpoint. */

@@ -15,9 +15,11 @@ import io.keyflow.protocol.manifest.SplitPosition;
 import io.keyflow.routing.KeyGroups;
 import io.keyflow.runtime.Clock;
 import io.keyflow.runtime.Scheduler;
+import io.keyflow.worker.memory.WorkerMemory;
 import io.keyflow.worker.shuffle.Progress;
 import io.keyflow.worker.table.ReferenceTables;
 import io.keyflow.worker.task.BackupFeed;
+import io.keyflow.worker.task.MailboxTask;
 import io.keyflow.worker.task.OutputQuota;
 import io.keyflow.worker.task.keyed.KeyedTask;
 import io.keyflow.worker.task.source.SourceTask;
@@ -26,7 +28,9 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -51,6 +55,7 @@ final class JobPreparer implements JobPreparation {
   private final JobRuntime job;
   private final Tasks tasks;
   private final DataflowSettings settings;
+  private final WorkerMemory memory;
   private final Scheduler scheduler;
   private final Clock clock;
   private final Function<JobRuntime, EpochFactory> epochFactories;
@@ -65,11 +70,13 @@ final class JobPreparer implements JobPreparation {
   JobPreparer(
       JobRuntime job,
       DataflowSettings settings,
+      WorkerMemory memory,
       Scheduler scheduler,
       Function<JobRuntime, EpochFactory> epochFactories,
       Plan plan) {
     this.job = job;
     this.settings = settings;
+    this.memory = memory;
     this.scheduler = scheduler;
     this.epochFactories = epochFactories;
     this.plan = plan;
@@ -134,6 +141,7 @@ final class JobPreparer implements JobPreparation {
             listener,
             () -> {});
     job.getEnvironment().setThrottled(true);
+    setHeapGrowthCheck(memory.createHeapGrowthCheck());
     epoch.launcher().planStages(KeyedTask::startAttempt);
     epoch.launcher().launchSources(warmUpPlan.input());
     epochs.getExchange().startEpoch(epoch.channels());
@@ -147,6 +155,11 @@ final class JobPreparer implements JobPreparation {
         };
     checkEarlyFailure();
     awaitEvents(attempt.outputQuota(), clock.getElapsedNanos());
+  }
+
+  private void setHeapGrowthCheck(@Nullable BooleanSupplier check) {
+    Stream.<MailboxTask>concat(tasks.listSourceTasks().stream(), tasks.listKeyedTasks().stream())
+        .forEach(task -> task.getCallGuard().setHeapGrowthCheck(check));
   }
 
   /** A task can run into the timeout with each record of a batch, before it answers any request. */
@@ -217,6 +230,9 @@ final class JobPreparer implements JobPreparation {
   private void complete(Optional<String> failure) {
     if (!isFinished) {
       var _ = finishPreparation();
+      if (failure.isEmpty()) {
+        setHeapGrowthCheck(null);
+      }
       state = failure.isEmpty() ? JobStatus.State.STATE_READY : JobStatus.State.STATE_FAILED;
       error = failure.map(cause -> "The warm-up has failed. " + cause).orElse("");
       plan.completionHandler().run();

@@ -153,6 +153,12 @@ public final class TaskGraph implements Dataflow {
     DataflowAttempt previous = current;
     abandonAttempt();
     if (plan.jobChange().startsPreparedJob()) {
+      SourceTask.passSentPositions(
+          tasks.listSourceTasks(),
+          requireNonNull(preparer).finishPreparation().getTasks().listSourceTasks(),
+          plan.jobChange().addedSources(),
+          plan.attempt(),
+          controlExecutor);
       changeJob(null);
     }
     barriers.resetDurableCheckpoint(plan.durableCheckpointId());
@@ -335,7 +341,8 @@ public final class TaskGraph implements Dataflow {
     var prepared = new JobRuntime(environment, settings, code, schema, undoSpill, job);
     backups.setPreparedJob(prepared.getBackupStages());
     preparer =
-        new JobPreparer(prepared, settings, controlExecutor, this::createLocalEpochFactory, plan);
+        new JobPreparer(
+            prepared, settings, memory, controlExecutor, this::createLocalEpochFactory, plan);
     return preparer;
   }
 

@@ -1,5 +1,6 @@
 package io.keyflow.worker.dataflow;
 
+import io.keyflow.operators.call.CallGuard;
 import io.keyflow.operators.call.CallTimeoutException;
 import io.keyflow.protocol.control.HeldEvent;
 import io.keyflow.protocol.control.HeldEventsRequest;
@@ -75,10 +76,7 @@ final class WarmUpCheck {
     return result.thenApply(failure -> failure.or(() -> checkRejections(tasks, output)));
   }
 
-  /**
-   * Describes a timeout or a fatal error so far, without waiting for a task. Each further {@link
-   * OutOfMemoryError} would stop the running job for a full collection.
-   */
+  /** Describes a timeout or a fatal error so far, without waiting for a task. */
   static Optional<String> findEarlyFailure(Tasks tasks) {
     for (KeyedTask<?> task : tasks.listKeyedTasks()) {
       task.refreshStatistics();
@@ -94,18 +92,19 @@ final class WarmUpCheck {
     return Stream.concat(
             tasks.listSourceTasks().stream()
                 .flatMap(
-                    task -> describeTimeout("Source", task.getDefinition().node().name(), task)),
+                    task -> describeFatalCall("Source", task.getDefinition().node().name(), task)),
             tasks.listKeyedTasks().stream()
                 .flatMap(
-                    task -> describeTimeout("Stage", task.getDefinition().stage().name(), task)))
+                    task -> describeFatalCall("Stage", task.getDefinition().stage().name(), task)))
         .findFirst();
   }
 
-  private static Stream<String> describeTimeout(String kind, String name, MailboxTask task) {
-    return task.getCallGuard().findLatestTimeout().stream()
-        .map(
-            timeout ->
-                "%s '%s' fails for recent input: %s".formatted(kind, name, timeout.getMessage()));
+  private static Stream<String> describeFatalCall(String kind, String name, MailboxTask task) {
+    CallGuard guard = task.getCallGuard();
+    return Stream.concat(
+            guard.findLatestTimeout().map(Throwable::getMessage).stream(),
+            guard.findHeapExhaustion().map(Throwable::toString).stream())
+        .map(cause -> "%s '%s' fails for recent input: %s".formatted(kind, name, cause));
   }
 
   private static CompletableFuture<Optional<String>> addCheck(

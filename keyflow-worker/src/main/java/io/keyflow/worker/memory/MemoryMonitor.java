@@ -1,5 +1,6 @@
 package io.keyflow.worker.memory;
 
+import io.keyflow.operators.call.HeapExhaustion;
 import io.keyflow.runtime.NodeEnvironment;
 import io.keyflow.runtime.Scheduler;
 import io.keyflow.state.StateMemory;
@@ -7,6 +8,7 @@ import io.keyflow.worker.WorkerConfig;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.function.BooleanSupplier;
 import java.util.function.IntSupplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -68,6 +70,11 @@ public final class MemoryMonitor implements WorkerMemory {
   @Override
   public MemoryLimits getLimits() {
     return limits;
+  }
+
+  @Override
+  public BooleanSupplier createHeapGrowthCheck() {
+    return HeapExhaustion.createGrowthCheck();
   }
 
   @Override

@@ -1,5 +1,7 @@
 package io.keyflow.worker.memory;
 
+import java.util.function.BooleanSupplier;
+
 /** The off-heap memory of a worker and its present limits. Thread-safe, and never blocks. */
 public interface WorkerMemory {
   MemoryLimits getLimits();
@@ -13,6 +15,14 @@ public interface WorkerMemory {
   /** Returns the unsaved output that the heap holds safely, beside its copies in transit. */
   default long getMaxOutputBytes() {
     return Runtime.getRuntime().maxMemory() / 3;
+  }
+
+  /**
+   * Returns a check of whether the live objects have taken over half of the heap that is free now.
+   * Unlike this method, the check can block for a collection.
+   */
+  default BooleanSupplier createHeapGrowthCheck() {
+    return () -> false;
   }
 
   /** Returns a worker's memory that limits only the state, for a process with several workers. */

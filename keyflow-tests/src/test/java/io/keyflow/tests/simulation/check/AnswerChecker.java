@@ -128,7 +128,8 @@ public final class AnswerChecker {
     latestCheckpoint
         .offsets()
         .forEach((split, offset) -> checkpointedOffsets.merge(split, offset, Math::max));
-    for (SplitPosition position : metadata.getReplicatedCheckpoint().getInput().getSplitsList()) {
+    for (SplitPosition position :
+        AttemptHistory.listInputSplits(metadata.getReplicatedCheckpoint().getInput())) {
       checkpointedOffsets.merge(
           AttemptHistory.parseSplit(position.getId()), position.getNextOffset(), Math::max);
     }

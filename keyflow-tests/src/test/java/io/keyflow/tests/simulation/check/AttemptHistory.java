@@ -1,6 +1,7 @@
 package io.keyflow.tests.simulation.check;
 
 import io.keyflow.coordinator.metadata.MetadataQueries;
+import io.keyflow.protocol.manifest.InputPosition;
 import io.keyflow.protocol.manifest.SplitId;
 import io.keyflow.protocol.manifest.SplitPosition;
 import io.keyflow.protocol.metadata.ClusterMetadata;
@@ -45,11 +46,10 @@ final class AttemptHistory {
     splitStartMillis
         .keySet()
         .forEach(split -> this.requiredOffsets[split] = requiredOffsets[split]);
-    MetadataQueries.getRestorableInput(metadata).getSplitsList().stream()
+    listInputSplits(MetadataQueries.getRestorableInput(metadata)).stream()
         .filter(SplitPosition::hasReadUpToMillis)
         .forEach(position -> datedSplits.add(parseSplit(position.getId())));
-    MetadataQueries.getRestorableInput(metadata)
-        .getSplitsList()
+    listInputSplits(MetadataQueries.getRestorableInput(metadata))
         .forEach(
             position ->
                 restoredOffsets.put(parseSplit(position.getId()), position.getNextOffset()));
@@ -61,6 +61,13 @@ final class AttemptHistory {
 
   static int parseSplit(SplitId id) {
     return Integer.parseInt(id.getSplit());
+  }
+
+  /** Omits {@link CountingJob#HISTORY_SOURCE}, whose events reach no stage. */
+  static List<SplitPosition> listInputSplits(InputPosition input) {
+    return input.getSplitsList().stream()
+        .filter(split -> split.getId().getSource().equals(CountingJob.SOURCE))
+        .toList();
   }
 
   void recordCommit(ClusterMetadata metadata, CheckpointContent checkpoint, long wallMillis) {
@@ -136,6 +143,7 @@ final class AttemptHistory {
   private void addSplits(ClusterMetadata metadata, long startMillis) {
     metadata.getAttempt().getAssignment().getWorkersList().stream()
         .flatMap(worker -> worker.getSplitsList().stream())
+        .filter(split -> split.getSource().equals(CountingJob.SOURCE))
         .forEach(split -> splitStartMillis.putIfAbsent(parseSplit(split), startMillis));
   }
 }

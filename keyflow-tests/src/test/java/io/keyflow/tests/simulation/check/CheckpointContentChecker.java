@@ -50,9 +50,7 @@ record CheckpointContentChecker(
       CheckpointReader reader = CheckpointReader.openCheckpoint(store, manifestName, checkpointId);
       Manifest manifest = reader.getManifest();
       long[] offsets = new long[producer.getEndOffsets().length];
-      manifest
-          .getInput()
-          .getSplitsList()
+      AttemptHistory.listInputSplits(manifest.getInput())
           .forEach(
               split -> offsets[Integer.parseInt(split.getId().getSplit())] = split.getNextOffset());
       List<InputEvent> heldEvents = new ArrayList<>();

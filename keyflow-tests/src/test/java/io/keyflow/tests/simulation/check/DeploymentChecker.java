@@ -180,8 +180,7 @@ public final class DeploymentChecker {
   private void recordAttempt(ClusterMetadata metadata) {
     Attempt attempt = metadata.getAttempt();
     long[] offsets = new long[producer.getEndOffsets().length];
-    MetadataQueries.getRestorableInput(metadata)
-        .getSplitsList()
+    AttemptHistory.listInputSplits(MetadataQueries.getRestorableInput(metadata))
         .forEach(
             split -> offsets[AttemptHistory.parseSplit(split.getId())] = split.getNextOffset());
     int jobIndex = jobIndexesByRevision.get(revision.number());

@@ -10,6 +10,7 @@ import io.keyflow.tests.simulation.check.DeploymentChecker;
 import io.keyflow.tests.simulation.check.OutputChecker;
 import io.keyflow.tests.simulation.check.ReplicationChecker;
 import io.keyflow.tests.simulation.check.TimeChecker;
+import io.keyflow.tests.simulation.workload.CountingJob;
 import io.keyflow.tests.simulation.workload.InputEvent;
 import io.keyflow.tests.simulation.workload.InputProducer;
 import io.keyflow.testsupport.connector.SimulatedSink;
@@ -44,6 +45,7 @@ public final class SimulatedCluster implements AutoCloseable {
   private final SimulatedConsensus consensus;
   private final SimulatedStore store;
   private final SimulatedSource source;
+  private final SimulatedSource historySource;
   private final SimulatedSink sink;
   private final SimulatedSink deadLetterSink;
   private final SimulatedSink auditSink;
@@ -79,6 +81,7 @@ public final class SimulatedCluster implements AutoCloseable {
     consensus = new SimulatedConsensus(events, network, sections.cluster().coordinators());
     store = new SimulatedStore(events);
     source = new SimulatedSource(events);
+    historySource = new SimulatedSource(events);
     sink = new SimulatedSink(events);
     deadLetterSink = new SimulatedSink(events);
     IntStream.range(0, spec.splitCount()).forEach(_ -> source.addSplit());
@@ -148,6 +151,11 @@ public final class SimulatedCluster implements AutoCloseable {
 
   public SimulatedSource getSource() {
     return source;
+  }
+
+  /** Returns the data of {@link CountingJob#HISTORY_SOURCE}, which has no split at first. */
+  public SimulatedSource getHistorySource() {
+    return historySource;
   }
 
   public SimulatedSink getSink() {

@@ -193,7 +193,9 @@ public final class SimulatedCoordinator {
 
     @Override
     public Source createSource(String uri) {
-      return source;
+      return uri.endsWith(CountingJob.HISTORY_SOURCE)
+          ? cluster.getHistorySource().createNodeView(new FaultPeriod(cluster.getEvents()))
+          : source;
     }
   }
 }

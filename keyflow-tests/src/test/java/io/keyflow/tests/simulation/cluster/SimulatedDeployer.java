@@ -37,9 +37,18 @@ public final class SimulatedDeployer {
   /** The result has a final phase. The request confirms each removal that the revision makes. */
   public CompletableFuture<DeploymentStatus> deployJob(
       Audit audit, boolean hasWideState, Defect defect) {
-    var revision = new JobRevision(++lastNumber, audit, hasWideState, defect);
+    return deployRevision(new JobRevision(++lastNumber, audit, hasWideState, false, defect));
+  }
+
+  /** Deploys the configured job with one more source. */
+  public CompletableFuture<DeploymentStatus> deployJobWithHistory() {
+    return deployRevision(new JobRevision(++lastNumber, Audit.NONE, false, true, Defect.NONE));
+  }
+
+  private CompletableFuture<DeploymentStatus> deployRevision(JobRevision revision) {
     boolean removesAudit =
-        audit == Audit.NONE && JobRevision.of(cluster.getMetadata().getJob()).audit() != Audit.NONE;
+        revision.audit() == Audit.NONE
+            && JobRevision.of(cluster.getMetadata().getJob()).audit() != Audit.NONE;
     cluster.getEvents().writeTrace("DEPLOY " + revision);
     var result = new CompletableFuture<DeploymentStatus>();
     sendRequest(

@@ -62,6 +62,7 @@ public final class SimulatedWorker {
   private Duration recordCost = RECORD_COST;
   private final List<FaultPeriod> defectHangs = new ArrayList<>();
   private int loadedJobCount;
+  private int heapExhaustionCount;
   private int lastViewRevision;
   private boolean isProbing;
   private long clockStopEndMillis;
@@ -243,6 +244,11 @@ public final class SimulatedWorker {
     return loadedJobCount;
   }
 
+  /** Returns the number of calls that would have stopped a real process for full collections. */
+  public int getHeapExhaustionCount() {
+    return heapExhaustionCount;
+  }
+
   /** Lets the calls of jobs with a defect return. */
   public void endDefectHangs() {
     defectHangs.forEach(FaultPeriod::deactivate);
@@ -370,6 +376,7 @@ public final class SimulatedWorker {
                 revision,
                 event -> {
                   injectDefect(defect, Defect.SOURCE_FUNCTION_THROWS, Defect.SOURCE_FUNCTION_HANGS);
+                  exhaustHeapIf(defect == Defect.SOURCE_FUNCTION_EXHAUSTS_HEAP);
                   cluster.getProducer().getSourceFaults().injectFaults(event);
                 },
                 (stage, event) -> {
@@ -377,6 +384,7 @@ public final class SimulatedWorker {
                   if (defect == Defect.FUNCTION_LACKS_CLASS && event.offset() % 3 == 0) {
                     throw new NoClassDefFoundError("Injected fault");
                   }
+                  exhaustHeapIf(defect == Defect.FUNCTION_EXHAUSTS_HEAP);
                   injectEventFaults(stage, event);
                 },
                 () -> {
@@ -389,9 +397,20 @@ public final class SimulatedWorker {
     return new WorkerJob(
         graph,
         fingerprint,
-        Map.of(CountingJob.SOURCE, cluster.getSource().createNodeView(sourceOutage)),
+        Map.of(
+            CountingJob.SOURCE,
+            cluster.getSource().createNodeView(sourceOutage),
+            CountingJob.HISTORY_SOURCE,
+            cluster.getHistorySource().createNodeView(sourceOutage)),
         ClassLoader.getSystemClassLoader(),
         () -> loadedJobCount--);
+  }
+
+  private void exhaustHeapIf(boolean condition) {
+    if (condition) {
+      heapExhaustionCount++;
+      throw new OutOfMemoryError("Injected fault");
+    }
   }
 
   private void injectDefect(Defect defect, Defect throwing, Defect hanging) {

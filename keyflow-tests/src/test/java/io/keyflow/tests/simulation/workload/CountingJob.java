@@ -41,6 +41,10 @@ public record CountingJob(
     LongSupplier trueClock)
     implements Job {
   public static final String SOURCE = "input";
+
+  /** A deployment can add this source, whose events no stage gets. */
+  public static final String HISTORY_SOURCE = "history";
+
   public static final String SINK = "output";
   public static final String KEY_STAGE = "keys";
   public static final String GROUP_STAGE = "groups";
@@ -97,6 +101,12 @@ public record CountingJob(
               ? keys.map(OutputEvent::event).filter(event -> !event.isTimerOutput())
               : events,
           trueClock);
+    }
+    if (revision.readsHistory()) {
+      job.readJson(HISTORY_SOURCE, InputEvent.class)
+          .filter(_ -> false)
+          .keyBy(InputEvent.class, InputEvent::key)
+          .process("history-keys", (_, _) -> {});
     }
     if (revision.audit() == JobRevision.Audit.LAST) {
       AuditStage.addStage(events, revision);

@@ -9,9 +9,12 @@ import java.util.Map;
  *
  * @param number unique to a deployment, and 0 for the job of the nodes' configuration
  * @param hasWideState whether the elements of the audit stage's list have a further field
+ * @param readsHistory whether the job has the source {@link CountingJob#HISTORY_SOURCE}
  */
-public record JobRevision(int number, Audit audit, boolean hasWideState, Defect defect) {
-  public static final JobRevision CONFIGURED = new JobRevision(0, Audit.NONE, false, Defect.NONE);
+public record JobRevision(
+    int number, Audit audit, boolean hasWideState, boolean readsHistory, Defect defect) {
+  public static final JobRevision CONFIGURED =
+      new JobRevision(0, Audit.NONE, false, false, Defect.NONE);
 
   /** Where the job has the {@link AuditStage}. FIRST shifts the other stages, sinks and views. */
   public enum Audit {
@@ -27,6 +30,8 @@ public record JobRevision(int number, Audit audit, boolean hasWideState, Defect 
     FUNCTION_THROWS,
     FUNCTION_LACKS_CLASS,
     FUNCTION_HANGS,
+    FUNCTION_EXHAUSTS_HEAP,
+    SOURCE_FUNCTION_EXHAUSTS_HEAP,
     SOURCE_FUNCTION_THROWS,
     SOURCE_FUNCTION_HANGS,
     VIEW_THROWS,
@@ -40,6 +45,7 @@ public record JobRevision(int number, Audit audit, boolean hasWideState, Defect 
             Integer.parseInt(parameters.get("number")),
             Audit.valueOf(parameters.get("audit")),
             Boolean.parseBoolean(parameters.get("wide")),
+            Boolean.parseBoolean(parameters.get("history")),
             Defect.valueOf(parameters.get("defect")))
         : CONFIGURED;
   }
@@ -52,6 +58,8 @@ public record JobRevision(int number, Audit audit, boolean hasWideState, Defect 
         audit.name(),
         "wide",
         "" + hasWideState,
+        "history",
+        "" + readsHistory,
         "defect",
         defect.name());
   }

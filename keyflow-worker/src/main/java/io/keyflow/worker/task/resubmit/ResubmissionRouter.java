@@ -90,8 +90,8 @@ final class ResubmissionRouter {
     String cause = null;
     Throwable failure = null;
     output.beginProvisionalOutput();
-    guard.beginCall();
     try {
+      guard.beginCall();
       cause =
           !record.getSink().isEmpty()
               ? sendToSink(record)

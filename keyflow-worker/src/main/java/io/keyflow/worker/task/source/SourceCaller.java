@@ -124,8 +124,8 @@ final class SourceCaller<T> {
       RecordAttributes attributes) {
     output.beginProvisionalOutput();
     Throwable failure = null;
-    guard.beginCall();
     try {
+      guard.beginCall();
       rejectionCause =
           processor.processRecord(array, offset, length, timestamp, attributes, metadata);
     } catch (Throwable e) {

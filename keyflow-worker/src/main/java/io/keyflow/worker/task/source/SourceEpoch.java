@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.keyflow.api.connector.ResumePosition;
 import io.keyflow.api.connector.SourceReader;
 import io.keyflow.api.time.EventTime;
+import io.keyflow.protocol.id.AttemptId;
 import io.keyflow.protocol.id.CheckpointId;
 import io.keyflow.protocol.manifest.SplitId;
 import io.keyflow.protocol.manifest.SplitPosition;
@@ -408,11 +409,38 @@ final class SourceEpoch<T> {
   Map<SplitId, SentPosition> endRecording(TaskEpoch next) {
     flushOutput();
     retainedBatches.endSegment(listPositions());
+    return listSentPositions(next.attempt());
+  }
+
+  Map<SplitId, SentPosition> listSentPositions(AttemptId nextAttempt) {
     // In an attempt between the two, another worker may have read the splits.
     return definition.config().serveWhileBehind()
-            && next.attempt().value() == epoch.attempt().value() + 1
+            && nextAttempt.value() == epoch.attempt().value() + 1
         ? catchUp.listSentPositions()
         : Map.of();
+  }
+
+  boolean isRecoveryOf(AttemptId attempt) {
+    return epoch.isRecovery() && epoch.attempt().equals(attempt);
+  }
+
+  /** Lets the replay end at the positions that another task has sent in the previous attempt. */
+  void setEarlierPositions(Map<SplitId, SentPosition> positions) {
+    catchUp.setEarlierPositions(positions);
+    if (!isReplayed && catchUp.checkReplay()) {
+      writeProgress();
+      output.flush();
+    }
+  }
+
+  /** Ends the replay of splits that the previous attempt has not read. */
+  void skipReplay() {
+    Map<SplitId, SentPosition> positions = new HashMap<>();
+    for (SplitState split : splits) {
+      positions.put(
+          split.getId(), new SentPosition(split.getIdentity(), Long.MIN_VALUE, Long.MIN_VALUE));
+    }
+    setEarlierPositions(positions);
   }
 
   private SplitState createSplit(SplitPosition position, boolean isRecovery) {

@@ -9,6 +9,7 @@ import io.keyflow.operators.call.CallTimeoutException;
 import io.keyflow.protocol.control.AttemptFailure;
 import io.keyflow.protocol.control.HeldEvent;
 import io.keyflow.protocol.control.HeldEventsRequest;
+import io.keyflow.protocol.id.AttemptId;
 import io.keyflow.protocol.id.CheckpointId;
 import io.keyflow.protocol.manifest.SplitId;
 import io.keyflow.protocol.manifest.SplitPosition;
@@ -33,6 +34,8 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -136,6 +139,49 @@ public final class SourceTask<T> extends MailboxTask implements HeldEventHandler
           isWarmUpNeeded &= splits.isEmpty();
           current = new SourceEpoch<>(this, epoch, splits, earlierPositions, channelsByStage);
           startedEpochChangeCount = changeCount;
+        });
+  }
+
+  /**
+   * Lets the replays of a deployed job end where the previous job has stopped, and those of {@code
+   * addedSources} at once. Call it before {@code predecessors} are stopped, and start {@code
+   * attempt} on {@code successors} before {@code controlExecutor} runs another task.
+   */
+  public static void passSentPositions(
+      List<SourceTask<?>> predecessors,
+      List<SourceTask<?>> successors,
+      List<String> addedSources,
+      AttemptId attempt,
+      Executor controlExecutor) {
+    BiConsumer<SourceTask<?>, Consumer<SourceEpoch<?>>> updateEpoch =
+        (task, update) -> controlExecutor.execute(() -> task.updateRecovery(attempt, update));
+    for (SourceTask<?> successor : successors) {
+      if (addedSources.contains(successor.definition.node().name())) {
+        updateEpoch.accept(successor, SourceEpoch::skipReplay);
+      }
+    }
+    // No successor waits for these commands, since a call of the previous job can hang.
+    for (SourceTask<?> predecessor : predecessors) {
+      predecessor.postCommand(
+          () -> {
+            Map<SplitId, SentPosition> positions = predecessor.listSentPositions(attempt);
+            predecessor.clearAttempt();
+            successors.forEach(
+                task -> updateEpoch.accept(task, epoch -> epoch.setEarlierPositions(positions)));
+          });
+    }
+  }
+
+  private Map<SplitId, SentPosition> listSentPositions(AttemptId nextAttempt) {
+    return current == null ? Map.of() : current.listSentPositions(nextAttempt);
+  }
+
+  private void updateRecovery(AttemptId attempt, Consumer<SourceEpoch<?>> update) {
+    postCommand(
+        () -> {
+          if (current != null && current.isRecoveryOf(attempt)) {
+            update.accept(current);
+          }
         });
   }
 
