@@ -1,11 +1,15 @@
 package io.keyflow.api.codec;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
 import java.time.DateTimeException;
 import java.time.Instant;
+import java.time.LocalDate;
 import java.time.LocalDateTime;
 import java.time.ZoneOffset;
 import java.time.format.DateTimeFormatter;
 import java.time.temporal.TemporalAccessor;
+import java.util.Arrays;
 
 /**
  * Gives the results of {@link Instant#parse} and {@link Instant#toString}, without the cost of a
@@ -16,6 +20,8 @@ final class InstantText {
   /** A zero stands for any digit. */
   private static final String PATTERN = "0000-00-00T00:00:00.000000000";
 
+  private static final byte[] PATTERN_BYTES = PATTERN.getBytes(ISO_8859_1);
+  private static final int SECONDS_PER_DAY = 86_400;
   private static final int POINT_INDEX = PATTERN.indexOf('.');
   private static final long YEAR_10000_EPOCH_SECOND = 253_402_300_800L;
 
@@ -55,10 +61,37 @@ final class InstantText {
 
   static String formatInstant(Instant instant) {
     long seconds = instant.getEpochSecond();
-    // LocalDateTime has the same text, except that it omits zero seconds.
-    return seconds >= 0 && seconds < YEAR_10000_EPOCH_SECOND && seconds % 60 != 0
-        ? LocalDateTime.ofEpochSecond(seconds, instant.getNano(), ZoneOffset.UTC) + "Z"
-        : instant.toString();
+    if (seconds < 0 || seconds >= YEAR_10000_EPOCH_SECOND) {
+      return instant.toString();
+    }
+    LocalDate date = LocalDate.ofEpochDay(seconds / SECONDS_PER_DAY);
+    int secondOfDay = (int) (seconds % SECONDS_PER_DAY);
+    int nanos = instant.getNano();
+    byte[] text = Arrays.copyOf(PATTERN_BYTES, PATTERN_BYTES.length + 1);
+    writeDigits(date.getYear(), text, 4);
+    writeDigits(date.getMonthValue(), text, 7);
+    writeDigits(date.getDayOfMonth(), text, 10);
+    writeDigits(secondOfDay / 3_600, text, 13);
+    writeDigits(secondOfDay / 60 % 60, text, 16);
+    writeDigits(secondOfDay % 60, text, 19);
+    int zoneIndex = POINT_INDEX;
+    if (nanos > 0) {
+      // The fraction has 3, 6 or 9 digits.
+      zoneIndex = PATTERN.length();
+      for (; nanos % 1_000 == 0; nanos /= 1_000) {
+        zoneIndex -= 3;
+      }
+      writeDigits(nanos, text, zoneIndex);
+    }
+    text[zoneIndex] = 'Z';
+    return new String(text, 0, zoneIndex + 1, ISO_8859_1);
+  }
+
+  /** Replaces the zeros that precede {@code endIndex}. */
+  private static void writeDigits(int value, byte[] text, int endIndex) {
+    for (int remaining = value, index = endIndex; remaining > 0; remaining /= 10) {
+      text[--index] = (byte) ('0' + remaining % 10);
+    }
   }
 
   private static boolean matchesPattern(String text, int zoneIndex) {

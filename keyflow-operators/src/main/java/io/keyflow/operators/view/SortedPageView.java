@@ -66,10 +66,12 @@ final class SortedPageView<K, V, I> {
   }
 
   void renderPage(KeyState state, StoredRange range, boolean isFirst, JsonWriter json) {
+    // Read before the conversion of the entries, during which a hot key would change.
+    int size = state.getMapSize(slot);
     // The additional entry shows whether there is a next page.
     ByteReader entries = state.readSortedEntries(slot, range.withLimit(range.limit() + 1));
     PageRenderer.beginPage(
-        state.getMapSize(slot), isFirst, findNextCursor(state, range, entries), json);
+        size, isFirst, findNextCursor(state, range, entries), json);
     BiFunction<K, V, I> itemMapper = pages.itemMapper();
     for (int index = 0; index < range.limit() && entries.hasRemaining(); index++) {
       json.beginElement();
