@@ -174,6 +174,12 @@ public class SortedMapBenchmark {
     return readPage(Map.of("limit", traffic.limit, "from", time.toString()));
   }
 
+  /** Gives the writer's time for an event without a reader. */
+  @Benchmark
+  public void waitForWriter(Traffic unusedTraffic) throws InterruptedException {
+    Thread.sleep(10);
+  }
+
   private int readPage(Map<String, String> parameters) {
     ViewReader.Result result = reader.readPage(0, 0, KEY, KEY.length, parameters);
     if (result != ViewReader.Result.FOUND) {

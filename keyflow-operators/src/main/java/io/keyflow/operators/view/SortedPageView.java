@@ -70,8 +70,7 @@ final class SortedPageView<K, V, I> {
     int size = state.getMapSize(slot);
     // The additional entry shows whether there is a next page.
     ByteReader entries = state.readSortedEntries(slot, range.withLimit(range.limit() + 1));
-    PageRenderer.beginPage(
-        size, isFirst, findNextCursor(state, range, entries), json);
+    PageRenderer.beginPage(size, isFirst, findNextCursor(state, range, entries), json);
     BiFunction<K, V, I> itemMapper = pages.itemMapper();
     for (int index = 0; index < range.limit() && entries.hasRemaining(); index++) {
       json.beginElement();

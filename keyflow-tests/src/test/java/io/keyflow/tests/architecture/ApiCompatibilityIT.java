@@ -46,6 +46,15 @@ class ApiCompatibilityIT {
   private static final Pattern ACCEPTED_MIGRATION_BREAKS =
       Pattern.compile("io\\.keyflow\\.api\\.evolution\\.(Job|Stage)Migration\\b.*");
 
+  /**
+   * Only the engine implements these interfaces in documented use, and only it rendered a view,
+   * which now needs the query's parameters.
+   */
+  private static final Pattern ACCEPTED_SORTED_MAP_BREAKS =
+      Pattern.compile(
+          "io\\.keyflow\\.api\\.((function\\.KeyedContext|state\\.StateReader)"
+              + "\\.get\\(SortedMapStateDescriptor\\)|graph\\.View\\.renderJson\\().*");
+
   @Test
   void publicModulesHaveOnlyTheAcceptedBreaks() throws IOException {
     List<JApiCmpArchive> jars = findPublicJars("api", "codec", "client", "routing", "testkit");
@@ -115,6 +124,7 @@ class ApiCompatibilityIT {
           .forEach(element -> breaks.addAll(describeBreaks(type, element)));
     }
     breaks.removeIf(ACCEPTED_MIGRATION_BREAKS.asMatchPredicate());
+    breaks.removeIf(ACCEPTED_SORTED_MAP_BREAKS.asMatchPredicate());
     return breaks;
   }
 
