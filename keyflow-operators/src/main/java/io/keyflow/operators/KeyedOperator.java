@@ -11,9 +11,13 @@ import io.keyflow.state.SnapshotMode;
 import io.keyflow.state.SnapshotRequest;
 import io.keyflow.state.StateSnapshot;
 import io.keyflow.state.StateStatistics;
+import io.keyflow.state.cold.ColdAddress;
+import io.keyflow.state.store.ColdKeys;
 import io.keyflow.state.store.KeyedStore;
 import java.util.ArrayList;
+import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 
 /**
  * One stage's user function and state for the key groups of one keyed task. {@link
@@ -29,7 +33,7 @@ public interface KeyedOperator extends AutoCloseable {
   /**
    * Applies the records in {@code batch[start, end)} (see {@link RecordLayout}) in order, until the
    * output is full. The due timers of a record's key fire before it. A record that fails, or whose
-   * key is held, goes to {@link #getHeldEvents}.
+   * key is held, goes to {@link #getHeldEvents}. A cold key ends the call before its record.
    *
    * @return the index of the first record that was not applied, or {@code end}
    */
@@ -38,6 +42,28 @@ public interface KeyedOperator extends AutoCloseable {
   HeldEvents getHeldEvents();
 
   StageIndexes getIndexes();
+
+  /** Returns the part of the store that loads and offloads keys. */
+  ColdKeys getColdKeys();
+
+  /**
+   * Sets what receives the address of a cold key at which a record or a timer has stopped. The call
+   * makes progress again after {@link ColdKeys#loadKey} (K11).
+   */
+  void setColdKeyListener(Consumer<ColdAddress> listener);
+
+  /**
+   * Passes the cold keys of the records in {@code batch[start, end)} to {@code visitor}.
+   *
+   * @return the index of the first record for which {@code visitor} returned false, or {@code end}
+   */
+  int visitColdKeys(byte[] batch, int start, int end, Predicate<ColdAddress> visitor);
+
+  /** Returns the cold keys among the first {@code maxCount} due timers of each time domain. */
+  List<ColdAddress> listColdTimerKeys(int maxCount);
+
+  /** Returns the checkpoint of the last barrier or rollback. */
+  long getLastCheckpointId();
 
   /**
    * Completes an abandoned call as a failed one, on the thread that takes over.
@@ -73,8 +99,8 @@ public interface KeyedOperator extends AutoCloseable {
   }
 
   /**
-   * Fires a bounded number of due timers, until the output is full. Costs two comparisons when none
-   * is due.
+   * Fires a bounded number of due timers, until the output is full or a timer's key is cold. Costs
+   * two comparisons when none is due.
    *
    * @return true if no due timer remains. Only then may the task forward the watermark
    */

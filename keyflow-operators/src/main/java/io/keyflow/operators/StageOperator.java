@@ -25,10 +25,15 @@ import io.keyflow.state.BarrierSnapshot;
 import io.keyflow.state.DetachedKeyGroup;
 import io.keyflow.state.SnapshotRequest;
 import io.keyflow.state.StateStatistics;
+import io.keyflow.state.cold.ColdAddress;
+import io.keyflow.state.store.ColdKeys;
 import io.keyflow.state.store.GroupedKey;
 import io.keyflow.state.store.KeyedStore;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -54,6 +59,7 @@ public final class StageOperator<O> implements KeyedOperator {
   private final TimerLoopDetector timerLoops = new TimerLoopDetector();
 
   private FunctionCaller<O> caller;
+  private Consumer<ColdAddress> coldKeyListener = _ -> {};
   private boolean isOutputIdle;
   private long watermark = Long.MIN_VALUE;
   private long processingTime;
@@ -105,6 +111,74 @@ public final class StageOperator<O> implements KeyedOperator {
   }
 
   @Override
+  public ColdKeys getColdKeys() {
+    return store.getColdKeys();
+  }
+
+  @Override
+  public void setColdKeyListener(Consumer<ColdAddress> listener) {
+    coldKeyListener = listener;
+  }
+
+  @Override
+  public int visitColdKeys(byte[] batch, int start, int end, Predicate<ColdAddress> visitor) {
+    int position = start;
+    for (; position < end; position += RecordLayout.getRecordSize(batch, position)) {
+      ColdAddress address =
+          findColdKey(
+              RecordLayout.getKeyGroup(batch, position),
+              batch,
+              position + RecordLayout.HEADER_BYTES,
+              RecordLayout.getKeyLength(batch, position));
+      if (address != null && !visitor.test(address)) {
+        break;
+      }
+    }
+    return position;
+  }
+
+  @Override
+  public List<ColdAddress> listColdTimerKeys(int maxCount) {
+    ColdKeys coldKeys = store.getColdKeys();
+    var addresses =
+        new ArrayList<>(
+            coldKeys.listColdTimerKeys(
+                FunctionContext.getDomainId(TimeDomain.EVENT_TIME), watermark, maxCount));
+    addresses.addAll(
+        coldKeys.listColdTimerKeys(
+            FunctionContext.getDomainId(TimeDomain.PROCESSING_TIME), dueMillis, maxCount));
+    return addresses;
+  }
+
+  /** Returns whether a transaction can use {@code key}. Otherwise requests its load (K11). */
+  public boolean tryLoadKey(GroupedKey key) {
+    if (!store.getColdKeys().hasColdKeys()) {
+      return true;
+    }
+    byte[] bytes = key.text().getBytes(UTF_8);
+    return !requestLoad(findColdKey(key.keyGroup(), bytes, 0, bytes.length));
+  }
+
+  private @Nullable ColdAddress findColdKey(int keyGroup, byte[] array, int offset, int length) {
+    return store
+        .getColdKeys()
+        .findColdKey(keyGroup, array, offset, length, store.computeKeyHash(array, offset, length));
+  }
+
+  /** Returns false if there is nothing to load. */
+  private boolean requestLoad(@Nullable ColdAddress address) {
+    if (address != null) {
+      coldKeyListener.accept(address);
+    }
+    return address != null;
+  }
+
+  @Override
+  public long getLastCheckpointId() {
+    return store.getLastCheckpointId();
+  }
+
+  @Override
   public int recoverFromAbandonedCall(CallTimeoutException failure, CallGuard newGuard) {
     GroupedKey key = getCurrentKey();
     caller =
@@ -139,10 +213,10 @@ public final class StageOperator<O> implements KeyedOperator {
       int recordCount = prefetchRecords(batch, position, end);
       for (int index = 0; index < recordCount; index++) {
         if (caller.getOutput().isFull()
-            || (hasDueTimers && !fireTimersBeforeRecord(batch, position))) {
+            || (hasDueTimers && !fireTimersBeforeRecord(batch, position))
+            || !tryProcessRecord(batch, position, index)) {
           return position;
         }
-        processRecord(batch, position, index);
         if (mapLookahead != null && index == 0) {
           mapLookahead.observeRecord(batch, position);
         }
@@ -197,10 +271,9 @@ public final class StageOperator<O> implements KeyedOperator {
       if (domain == null) {
         return true;
       }
-      if (firedCount == maxCount || caller.getOutput().isFull()) {
+      if (firedCount == maxCount || caller.getOutput().isFull() || !tryFireFirstTimer(domain)) {
         return false;
       }
-      fireFirstTimer(domain);
     }
   }
 
@@ -346,7 +419,8 @@ public final class StageOperator<O> implements KeyedOperator {
     return recordCount;
   }
 
-  private void processRecord(byte[] batch, int start, int keyIndex) {
+  /** Returns false, and changes nothing, if the record's key is cold. */
+  private boolean tryProcessRecord(byte[] batch, int start, int keyIndex) {
     int keyOffset = start + RecordLayout.HEADER_BYTES;
     int keyLength = RecordLayout.getKeyLength(batch, start);
     int payloadLength =
@@ -361,7 +435,10 @@ public final class StageOperator<O> implements KeyedOperator {
         store.getProbeHint(keyIndex));
     if (caller.getTransaction().isKeyHeld()) {
       heldKeys.appendItem(getCurrentKey(), heldKeys.copyEvent(batch, start));
-      return;
+      return true;
+    }
+    if (requestLoad(caller.getTransaction().getColdAddress())) {
+      return false;
     }
     currentRecordStart = start;
     Throwable failure =
@@ -370,6 +447,7 @@ public final class StageOperator<O> implements KeyedOperator {
     if (failure != null) {
       holdCurrentKey(heldKeys.copyEvent(batch, start), failure);
     }
+    return true;
   }
 
   /** A source that does not know its epoch's job time yet leaves the stamp to this task (K6). */
@@ -392,7 +470,7 @@ public final class StageOperator<O> implements KeyedOperator {
     for (int firedCount = 0; firedCount < MAX_TIMERS_PER_CALL; firedCount++) {
       long maxMillis = firedCount < MAX_PROCESSING_TIMERS_PER_RECORD ? dueMillis : Long.MIN_VALUE;
       if (!fireDueTimer(key, maxMillis)) {
-        return true;
+        return true; // If the key is cold, its record stops too.
       }
     }
     return false;
@@ -413,15 +491,14 @@ public final class StageOperator<O> implements KeyedOperator {
             && fireDueTimer(key, TimeDomain.PROCESSING_TIME, processingMillis));
   }
 
-  /** Fires or holds the key's earliest timer of {@code domain}. Returns false if none is due. */
+  /**
+   * Fires or holds the key's earliest timer of {@code domain}. Returns false if none is due, or the
+   * key is cold.
+   */
   private boolean fireDueTimer(GroupedKey key, TimeDomain domain, long maxTimestamp) {
     long timestamp =
         store.beginTimerTransaction(key, FunctionContext.getDomainId(domain), maxTimestamp);
-    if (timestamp == KeyedStore.NO_TIMER) {
-      return false;
-    }
-    fireCurrentTimer(domain, timestamp);
-    return true;
+    return timestamp != KeyedStore.NO_TIMER && tryFireCurrentTimer(domain, timestamp);
   }
 
   private @Nullable TimeDomain findDueDomain() {
@@ -441,17 +518,20 @@ public final class StageOperator<O> implements KeyedOperator {
     return store.getFirstTimerTimestamp(FunctionContext.getDomainId(domain));
   }
 
-  private void fireFirstTimer(TimeDomain domain) {
+  private boolean tryFireFirstTimer(TimeDomain domain) {
     long timestamp = getFirstTimerTimestamp(domain);
     store.beginTimerTransaction(FunctionContext.getDomainId(domain));
-    fireCurrentTimer(domain, timestamp);
+    return tryFireCurrentTimer(domain, timestamp);
   }
 
-  /** Fires or holds the timer that the open transaction deletes. */
-  private void fireCurrentTimer(TimeDomain domain, long timestamp) {
+  /** Fires or holds the timer that the open transaction deletes, unless its key is cold. */
+  private boolean tryFireCurrentTimer(TimeDomain domain, long timestamp) {
     if (caller.getTransaction().isKeyHeld()) {
       heldKeys.appendItem(getCurrentKey(), new HeldItem.Timer(domain, timestamp));
-      return;
+      return true;
+    }
+    if (requestLoad(caller.getTransaction().getColdAddress())) {
+      return false;
     }
     isEventTimeTimer = domain == TimeDomain.EVENT_TIME;
     currentTimerTimestamp = timestamp;
@@ -462,6 +542,7 @@ public final class StageOperator<O> implements KeyedOperator {
     if (failure != null) {
       holdCurrentKey(new HeldItem.Timer(domain, timestamp), failure);
     }
+    return true;
   }
 
   private void holdCurrentKey(HeldItem item, Throwable failure) {

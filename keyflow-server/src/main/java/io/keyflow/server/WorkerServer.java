@@ -50,6 +50,7 @@ public final class WorkerServer {
                 config.node(),
                 config.cluster(),
                 config.lease(),
+                config.checkpoint(),
                 config.recovery(),
                 config.worker(),
                 config.shuffle(),

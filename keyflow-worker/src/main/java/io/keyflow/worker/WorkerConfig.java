@@ -31,7 +31,12 @@ public record WorkerConfig(
     @Setting(
             defaultValue = "0B",
             description =
-                "The most state that this worker holds. Input pauses at 90% of it. 0B: half of the memory that the worker can have beside its JVM.")
+                "Memory for keyed state and backups. Beyond it, the least recently changed keys move to `node.data-directory`. 0B: 55% of the memory that the worker can have beside its JVM, or less if it needs room to take over from a lost machine.")
+        ByteSize stateMemory,
+    @Setting(
+            defaultValue = "0B",
+            description =
+                "The most state that this worker holds in memory. Input pauses at 90% of it. 0B: half of the memory that the worker can have beside its JVM.")
         ByteSize stateCapacity,
     @Setting(
             defaultValue = "0B",

@@ -1,11 +1,13 @@
 package io.keyflow.worker;
 
 import io.keyflow.protocol.control.WorkerDescriptor;
+import io.keyflow.runtime.config.CheckpointConfig;
 import io.keyflow.runtime.config.ClusterConfig;
 import io.keyflow.runtime.config.LeaseConfig;
 import io.keyflow.runtime.config.NodeConfig;
 import io.keyflow.runtime.config.RecoveryConfig;
 import io.keyflow.worker.dataflow.DataflowSettings;
+import io.keyflow.worker.memory.OffloadSettings;
 import io.keyflow.worker.shuffle.ShuffleConfig;
 import io.keyflow.worker.task.FailureSettings;
 import io.keyflow.worker.task.SourceConfig;
@@ -15,6 +17,7 @@ public record WorkerSettings(
     NodeConfig node,
     ClusterConfig cluster,
     LeaseConfig lease,
+    CheckpointConfig checkpoint,
     RecoveryConfig recovery,
     WorkerConfig worker,
     ShuffleConfig shuffle,
@@ -48,6 +51,9 @@ public record WorkerSettings(
         shuffle,
         source,
         new FailureSettings(
-            worker.functionTimeout(), worker.heldEventsSize().bytes(), jobFingerprint));
+            worker.functionTimeout(), worker.heldEventsSize().bytes(), jobFingerprint),
+        worker.stateMemory().bytes() == 0
+            ? OffloadSettings.DISABLED
+            : new OffloadSettings(worker.stateMemory().bytes(), checkpoint.backupCount()));
   }
 }

@@ -254,6 +254,8 @@ final class StatusReporter {
         statistics.getStateBytes(),
         worker.getStateCapacityBytes(),
         statistics.getKeyCount(),
+        statistics.getColdState().getKeyCount(),
+        statistics.getColdState().getLiveBytes(),
         statistics.getBufferedBytes(),
         statistics.getSourceLagRecords(),
         statistics.getHotKeysList().stream()

@@ -10,6 +10,9 @@ import java.util.List;
  * @param statisticsAgeMs the age of the sizes and counts. The rates are 0, and there are no hot
  *     keys, unless the sample is current
  * @param statisticsCurrent whether the sizes, counts and rates are known and describe the present
+ * @param stateBytes the state in memory
+ * @param coldKeyCount the part of {@code keyCount} that is on disk
+ * @param coldBytes the compressed size of those keys
  * @param load the average that plans use: records read and processed per second, or 0
  */
 public record WorkerStatus(
@@ -32,6 +35,8 @@ public record WorkerStatus(
     long stateBytes,
     long stateCapacityBytes,
     long keyCount,
+    long coldKeyCount,
+    long coldBytes,
     long bufferedBytes,
     long sourceLagRecords,
     List<HotKey> hotKeys) {

@@ -2,11 +2,14 @@ package io.keyflow.operators.table;
 
 import io.keyflow.api.ReferenceTable;
 import io.keyflow.operators.view.ViewReader;
+import io.keyflow.state.cold.ColdAddress;
+import io.keyflow.state.cold.ColdRecord;
 import io.keyflow.state.table.ReadPrefetcher;
 import java.util.Map;
 import java.util.function.BooleanSupplier;
 import java.util.function.IntPredicate;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Refuses a read whose view has looked up a table, if another owner of the key may have shown a
@@ -109,6 +112,16 @@ public record TableViewReader(
   @Override
   public boolean hasTableLookup() {
     return LOOKUP_COUNT.get()[0] > 0;
+  }
+
+  @Override
+  public ColdAddress getColdAddress() {
+    return delegate.getColdAddress();
+  }
+
+  @Override
+  public void setColdRecord(@Nullable ColdRecord record) {
+    delegate.setColdRecord(record);
   }
 
   @Override

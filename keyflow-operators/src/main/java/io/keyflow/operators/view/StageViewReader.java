@@ -24,11 +24,14 @@ import io.keyflow.operators.call.ReadableStates;
 import io.keyflow.operators.call.StateSlots;
 import io.keyflow.operators.held.HeldKey;
 import io.keyflow.operators.index.StageIndexes;
+import io.keyflow.state.cold.ColdAddress;
+import io.keyflow.state.cold.ColdRecord;
 import io.keyflow.state.store.KeyReader;
 import io.keyflow.state.table.ReadPrefetcher;
 import io.keyflow.state.table.StoredRange;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Runs a stage's view functions on validated copies of a key's state.
@@ -123,7 +126,8 @@ public final class StageViewReader implements ViewReader, StateReader {
         throw new KeyHeldException(stageName, header.cause);
       }
       case TOO_LARGE -> Result.TOO_LARGE;
-      case BUSY, COLD -> Result.BUSY;
+      case COLD -> Result.COLD;
+      case BUSY -> Result.BUSY;
     };
   }
 
@@ -151,6 +155,16 @@ public final class StageViewReader implements ViewReader, StateReader {
   @Override
   public void addPrefetchKey(ReadPrefetcher prefetcher, int keyGroup, byte[] key, int keyLength) {
     reader.addPrefetchKey(prefetcher, keyGroup, key, keyLength);
+  }
+
+  @Override
+  public ColdAddress getColdAddress() {
+    return reader.getColdAddress();
+  }
+
+  @Override
+  public void setColdRecord(@Nullable ColdRecord record) {
+    reader.setColdRecord(record);
   }
 
   @Override

@@ -1,9 +1,12 @@
 package io.keyflow.operators.view;
 
 import io.keyflow.api.graph.InvalidParameterException;
+import io.keyflow.state.cold.ColdAddress;
+import io.keyflow.state.cold.ColdRecord;
 import io.keyflow.state.table.ReadPrefetcher;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Evaluates the views of one {@link KeyedOperator} without locks while its task runs. A read sees
@@ -22,6 +25,8 @@ public interface ViewReader {
     NOT_OWNED,
     /** The state that the view reads, or its JSON, exceeds the size limit. */
     TOO_LARGE,
+    /** The key is on disk. Load {@link #getColdAddress}, and read again with that record. */
+    COLD,
     /**
      * The writer was stalled in the middle of an update, the key has restored events to apply, or
      * the view is an index that is being filled. The query can be retried.
@@ -66,6 +71,12 @@ public interface ViewReader {
 
   /** Adds a key that is about to be read to {@code prefetcher}. This affects only speed. */
   default void addPrefetchKey(ReadPrefetcher prefetcher, int keyGroup, byte[] key, int keyLength) {}
+
+  /** Returns the address of the record that a read with the result {@code COLD} needs. */
+  ColdAddress getColdAddress();
+
+  /** Lets later reads use {@code record}, if their key's stub still refers to it. */
+  void setColdRecord(@Nullable ColdRecord record);
 
   /** Returns the key's version, which never decreases between two rollbacks. */
   long getVersion();

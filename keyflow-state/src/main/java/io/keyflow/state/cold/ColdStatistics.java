@@ -4,7 +4,8 @@ package io.keyflow.state.cold;
  * The division of one store's state between memory and segments.
  *
  * @param stubBytes memory of the stubs, without their index slots
- * @param hotBytes memory of all other entries, without their index slots
+ * @param hotBytes memory of the other entries, except those that were recently found unable to
+ *     become cold
  * @param segmentBytes the size of the segments that stubs refer to
  * @param liveBytes the part of {@code segmentBytes} that is not garbage
  */

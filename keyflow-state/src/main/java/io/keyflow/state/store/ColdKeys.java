@@ -217,7 +217,8 @@ public final class ColdKeys {
     long segmentBytes = 0;
     long liveBytes = 0;
     for (KeyGroup group : directory.listGroups()) {
-      hotBytes += group.getHotBytes();
+      hotBytes +=
+          pinnedBytesByKeyGroup.isEmpty() ? group.getHotBytes() : getHotBytes(group.getId());
       StubTable stubs = group.getStubs();
       if (stubs != null) {
         coldKeyCount += stubs.getStubCount();

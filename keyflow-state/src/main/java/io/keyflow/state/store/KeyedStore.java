@@ -178,6 +178,11 @@ public final class KeyedStore implements AutoCloseable {
     return transaction;
   }
 
+  /** Returns the checkpoint of the last barrier or rollback. */
+  public long getLastCheckpointId() {
+    return lastCheckpointId;
+  }
+
   public ColdKeys getColdKeys() {
     return coldKeys;
   }

@@ -1,5 +1,7 @@
 package io.keyflow.tests.architecture;
 
+import static com.tngtech.archunit.base.DescribedPredicate.not;
+import static com.tngtech.archunit.core.domain.JavaClass.Predicates.belongToAnyOf;
 import static com.tngtech.archunit.core.domain.JavaClass.Predicates.resideInAPackage;
 import static com.tngtech.archunit.core.domain.JavaClass.Predicates.resideOutsideOfPackages;
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
@@ -7,6 +9,8 @@ import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
 import com.tngtech.archunit.core.domain.JavaClasses;
 import com.tngtech.archunit.core.importer.ClassFileImporter;
 import com.tngtech.archunit.core.importer.ImportOption;
+import io.keyflow.state.store.ColdKeys;
+import io.keyflow.state.store.SegmentBuild;
 import java.io.ObjectInputStream;
 import java.util.Arrays;
 import java.util.concurrent.Executors;
@@ -82,7 +86,9 @@ class ModuleDependencyTest {
         .should()
         .dependOnClassesThat(
             resideInAPackage("io.keyflow.state.*..")
-                .and(resideOutsideOfPackages("io.keyflow.state.cold")))
+                .and(resideOutsideOfPackages("io.keyflow.state.cold"))
+                // A keyed task does the I/O between their calls.
+                .and(not(belongToAnyOf(ColdKeys.class, SegmentBuild.class))))
         .check(CLASSES);
   }
 

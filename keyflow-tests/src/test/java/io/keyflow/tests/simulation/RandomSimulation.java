@@ -8,6 +8,7 @@ import io.keyflow.tests.simulation.cluster.ClusterSpec;
 import io.keyflow.tests.simulation.cluster.SimulatedCluster;
 import io.keyflow.tests.simulation.cluster.SimulatedMemberOperator;
 import io.keyflow.tests.simulation.cluster.SimulatedOperator;
+import io.keyflow.tests.simulation.fault.DiskFaults;
 import io.keyflow.tests.simulation.fault.FaultSchedule;
 import io.keyflow.tests.simulation.workload.JobShape;
 import io.keyflow.testsupport.runtime.EventQueue;
@@ -32,6 +33,9 @@ public record RandomSimulation(long seed, int workerCount) {
 
   /** From this seed on, an operator also deploys changed jobs. */
   public static final int FIRST_DEPLOYMENT_SEED = 1_000_000_000;
+
+  /** For a billion seeds from this one, most keys are cold, and the workers' disks fail too. */
+  public static final int FIRST_COLD_SEED = 2_000_000_000;
 
   private static final Duration FAULT_PERIOD = Duration.ofSeconds(10);
 
@@ -100,8 +104,11 @@ public record RandomSimulation(long seed, int workerCount) {
       if (seed % 11 > 8) {
         schedule.startMemberChanges();
       }
-      if (seed >= FIRST_DEPLOYMENT_SEED) {
+      if (hasColdKeys() ? seed / 3 % 3 == 0 : seed >= FIRST_DEPLOYMENT_SEED) {
         schedule.startDeployments();
+      }
+      if (hasColdKeys() && events.drawBoolean(0.7)) {
+        new DiskFaults(cluster).startRandomFaults(FAULT_PERIOD);
       }
       int faultCount = schedule.runFaults(FAULT_PERIOD);
       events.scheduleRepeatedly(
@@ -132,6 +139,10 @@ public record RandomSimulation(long seed, int workerCount) {
               .formatted(seed, workerCount, e.getMessage()),
           e);
     }
+  }
+
+  private boolean hasColdKeys() {
+    return seed >= FIRST_COLD_SEED && seed - FIRST_COLD_SEED < 1_000_000_000;
   }
 
   private boolean hasFrequentMoves() {
@@ -177,6 +188,9 @@ public record RandomSimulation(long seed, int workerCount) {
     settings.put("source.max-timer-delay", seed % 17 < 2 ? "3s" : "30s");
     if (seed % 13 < 3) {
       settings.put("cluster.coordinators", ClusterSpec.FIVE_COORDINATORS);
+    }
+    if (hasColdKeys()) {
+      settings.putAll(ClusterSpec.COLD_KEYS);
     }
     RandomGenerator random = events.getRandom();
     return new ClusterSpec(

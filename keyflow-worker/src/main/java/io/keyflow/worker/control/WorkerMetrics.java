@@ -67,8 +67,9 @@ final class WorkerMetrics {
         "1 while the worker is caught up and holds a lease",
         () -> serving.isReady() ? 1 : 0);
     registerGauge(
-        "state.bytes", "Logical size of the worker's state", () -> sample.getStateBytes());
+        "state.bytes", "Size of the worker's state in memory", () -> sample.getStateBytes());
     registerGauge("keys", "Keys that have state", () -> sample.getKeyCount());
+    registerColdStateMeters();
     registerGauge(
         "buffered.bytes", "Records in shuffle and output buffers", () -> sample.getBufferedBytes());
     registerGauge(
@@ -83,6 +84,40 @@ final class WorkerMetrics {
         "task.stall.seconds",
         "Longest time that a task has spent in its current step",
         () -> sample.getTaskStallMillis() / 1e3);
+  }
+
+  private void registerColdStateMeters() {
+    registerGauge("cold.keys", "Keys that are on disk", () -> sample.getColdState().getKeyCount());
+    registerGauge(
+        "cold.bytes", "Compressed size of those keys", () -> sample.getColdState().getLiveBytes());
+    registerGauge(
+        "cold.segments",
+        "Segments that hold those keys",
+        () -> sample.getColdState().getSegmentCount());
+    registerGauge(
+        "cold.segment.bytes",
+        "Size of those segments, with their garbage",
+        () -> sample.getColdState().getSegmentBytes());
+    registerGauge(
+        "state.limit.bytes",
+        "The size of the worker's state in memory beyond which keys move to disk, or 0",
+        () -> sample.getColdState().getResidentLimitBytes());
+    registerCounter(
+        "cold.loaded.keys",
+        "Keys that events and timers have brought back into memory",
+        () -> sample.getColdState().getLoadedKeyCount());
+    registerCounter(
+        "cold.offloaded.bytes",
+        "Segments that offloads have written",
+        () -> sample.getColdState().getOffloadedBytes());
+    registerCounter(
+        "cold.compacted.bytes",
+        "Segments that compactions have written",
+        () -> sample.getColdState().getCompactedBytes());
+    registerCounter(
+        "cold.input.pause.seconds",
+        "Time for which this worker has paused the input until offloads caught up",
+        () -> sample.getColdState().getInputPauseNanos() / 1e9);
   }
 
   WorkerStatistics sampleStatistics(AttemptId currentAttempt) {

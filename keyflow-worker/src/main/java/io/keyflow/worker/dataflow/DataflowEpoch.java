@@ -2,6 +2,7 @@ package io.keyflow.worker.dataflow;
 
 import io.keyflow.protocol.id.OwnershipEpoch;
 import io.keyflow.worker.memory.MemoryQuota;
+import io.keyflow.worker.memory.OffloadPolicy;
 import io.keyflow.worker.shuffle.EpochChannels;
 
 /**
@@ -15,4 +16,5 @@ record DataflowEpoch(
     EpochChannels channels,
     TaskLauncher launcher,
     MemoryQuota memoryQuota,
+    OffloadPolicy offloadPolicy,
     boolean readsResubmissions) {}

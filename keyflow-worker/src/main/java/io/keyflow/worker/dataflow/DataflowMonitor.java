@@ -4,7 +4,9 @@ import io.keyflow.protocol.control.WaitCondition;
 import io.keyflow.protocol.control.WorkerStatistics;
 import io.keyflow.protocol.id.OwnershipEpoch;
 import io.keyflow.runtime.Clock;
+import io.keyflow.state.cold.SegmentUsage;
 import io.keyflow.worker.memory.WorkerMemory;
+import io.keyflow.worker.segment.SegmentService;
 import io.keyflow.worker.shuffle.Exchange;
 import io.keyflow.worker.shuffle.Progress;
 import io.keyflow.worker.task.keyed.KeyedTask;
@@ -137,6 +139,18 @@ final class DataflowMonitor {
             || resubmissionTask.isCheckpointRequested());
   }
 
+  /** Tells the disk's cache which segments the tasks have listed. */
+  void reportSegments(SegmentService segments, boolean isMember) {
+    List<SegmentUsage> owned = new ArrayList<>();
+    boolean isComplete = isMember;
+    for (KeyedTask<?> task : tasks.listKeyedTasks()) {
+      List<SegmentUsage> listed = task.getStatistics().getSegments();
+      isComplete &= listed != null;
+      owned.addAll(listed == null ? List.of() : listed);
+    }
+    segments.setOwnedSegments(owned, isComplete);
+  }
+
   WorkerStatistics sampleStatistics(
       @Nullable DataflowAttempt current, @Nullable DataflowEpoch epoch, boolean isWarmingUp) {
     WorkerStatistics.Builder sample =
@@ -146,6 +160,11 @@ final class DataflowMonitor {
             clock.getElapsedNanos());
     if (isWarmingUp) {
       sample.clearSourceLagRecords().clearSourceLagEpoch(); // Other workers own these splits.
+    }
+    if (epoch != null) {
+      sample
+          .getColdStateBuilder()
+          .setResidentLimitBytes(epoch.offloadPolicy().getReportedLimitBytes());
     }
     return sample
         .setInputLagMillis(computeLagMillis(tasks.stages().stream().limit(1).toList()))

@@ -60,6 +60,10 @@ public record DataflowPlan(
         JobChange.NONE);
   }
 
+  boolean isWarmUp() {
+    return durableCheckpointId.equals(CheckpointId.NONE);
+  }
+
   public boolean restoresReplicatedCheckpoint() {
     return replicatedRestore.getCheckpointId() > 0;
   }

@@ -1,5 +1,6 @@
 package io.keyflow.worker.dataflow;
 
+import io.keyflow.worker.memory.OffloadSettings;
 import io.keyflow.worker.shuffle.ShuffleConfig;
 import io.keyflow.worker.task.FailureSettings;
 import io.keyflow.worker.task.SourceConfig;
@@ -20,7 +21,8 @@ public record DataflowSettings(
     int sourceTaskCount,
     ShuffleConfig shuffle,
     SourceConfig source,
-    FailureSettings failures) {
+    FailureSettings failures,
+    OffloadSettings offload) {
   DataflowSettings withJobFingerprint(String fingerprint) {
     return new DataflowSettings(
         incarnation,
@@ -30,6 +32,7 @@ public record DataflowSettings(
         sourceTaskCount,
         shuffle,
         source,
-        new FailureSettings(failures.functionTimeout(), failures.maxHeldBytes(), fingerprint));
+        new FailureSettings(failures.functionTimeout(), failures.maxHeldBytes(), fingerprint),
+        offload);
   }
 }

@@ -6,6 +6,8 @@ import io.keyflow.protocol.control.Assignment;
 import io.keyflow.protocol.manifest.StageWatermark;
 import io.keyflow.runtime.Clock;
 import io.keyflow.worker.memory.MemoryQuota;
+import io.keyflow.worker.memory.OffloadPolicy;
+import io.keyflow.worker.memory.OffloadSettings;
 import io.keyflow.worker.shuffle.EpochChannels;
 import io.keyflow.worker.shuffle.Exchange;
 import io.keyflow.worker.shuffle.PauseRequest;
@@ -105,6 +107,12 @@ final class EpochFactory {
     int keyedTaskCount = tasks.listKeyedTasks().size();
     MemoryQuota memoryQuota = latestMemoryQuota.createSuccessor(keyedTaskCount);
     latestMemoryQuota = memoryQuota;
+    // The state of a warm-up is discarded, and must not reach the store.
+    var offloadPolicy =
+        new OffloadPolicy(
+            plan.isWarmUp() ? OffloadSettings.DISABLED : settings.offload(),
+            memoryQuota,
+            plan.assignment());
     var tracker =
         new EpochTracker(
             plan.attempt(), tasks, attempt.snapshots(), controlExecutor, epochListener);
@@ -133,13 +141,14 @@ final class EpochFactory {
                 jobClock,
                 attempt.outputQuota(),
                 memoryQuota,
+                offloadPolicy,
                 attempt.backups(),
                 tracker,
                 isRecovery,
                 computeReadUpToMillisByStage(plan)));
     launcher.connectTasks(channels);
     return new DataflowEpoch(
-        plan.epoch(), tracker, channels, launcher, memoryQuota, readsResubmissions);
+        plan.epoch(), tracker, channels, launcher, memoryQuota, offloadPolicy, readsResubmissions);
   }
 
   /**

@@ -11,6 +11,7 @@ import io.keyflow.runtime.NodeEnvironment;
 import io.keyflow.state.DetachedKeyGroup;
 import io.keyflow.state.UndoSpill;
 import io.keyflow.worker.backup.BackupStages;
+import io.keyflow.worker.segment.SegmentStore;
 import io.keyflow.worker.table.ReferenceTables;
 import io.keyflow.worker.task.JobEnvironment;
 import io.keyflow.worker.task.MailboxTask;
@@ -55,6 +56,7 @@ final class JobRuntime implements JobStages {
   private final Tasks tasks;
   private final ResubmissionTask resubmissionTask;
   private final BackupStages backupStages;
+  private final ColdRecordCache coldRecords;
   private List<Meter> meters = List.of();
 
   /**
@@ -63,6 +65,7 @@ final class JobRuntime implements JobStages {
   JobRuntime(
       NodeEnvironment node,
       DataflowSettings workerSettings,
+      SegmentStore segments,
       WorkerJob code,
       JobSchema schema,
       UndoSpill undoSpill,
@@ -101,7 +104,14 @@ final class JobRuntime implements JobStages {
     environment = new JobEnvironment(node, code.classLoader());
     tasks =
         Tasks.startTasks(
-            environment, settings, code.graph(), code.sources(), resources.tables, operators);
+            environment,
+            settings,
+            code.graph(),
+            code.sources(),
+            resources.tables,
+            segments,
+            operators);
+    coldRecords = new ColdRecordCache(segments::readRecord);
     resubmissionTask =
         tasks.startResubmissionTask(environment, settings, code.graph(), code.sources());
   }
@@ -194,6 +204,11 @@ final class JobRuntime implements JobStages {
   public ViewReader createViewReader(int stageIndex, int taskIndex) {
     return resources.tables.guardViewReader(
         tasks.stages().get(stageIndex).get(taskIndex).createViewReader());
+  }
+
+  @Override
+  public ColdRecordCache getColdRecords() {
+    return coldRecords;
   }
 
   @Override

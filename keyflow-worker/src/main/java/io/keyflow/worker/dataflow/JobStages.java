@@ -18,6 +18,8 @@ public interface JobStages {
   /** Creates a reader of one task's state for one query thread. */
   ViewReader createViewReader(int stageIndex, int taskIndex);
 
+  ColdRecordCache getColdRecords();
+
   /**
    * Returns a time such that one keyed task's state reflects all input that existed then. Requires
    * that the task has rolled back.

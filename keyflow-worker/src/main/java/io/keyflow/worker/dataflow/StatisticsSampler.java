@@ -79,6 +79,7 @@ final class StatisticsSampler {
     }
     load.pollReport(attempt, nowNanos)
         .ifPresent(report -> sample.setLoad(report.toBuilder().setEpoch(epoch.value())));
+    keyedTasks.forEach(task -> task.getStatistics().addColdState(sample.getColdStateBuilder()));
     return sample
         .setSampleTimeNanos(nowNanos)
         .setSourceRecordCount(countSourceRecords())

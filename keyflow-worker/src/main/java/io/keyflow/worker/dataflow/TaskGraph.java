@@ -121,7 +121,9 @@ public final class TaskGraph implements Dataflow {
             environment.getDisk(),
             environment.getMeterRegistry(),
             () -> memory.getLimits().stateCapacityBytes() / settings.keyedTaskCount() / 2);
-    job = new JobRuntime(environment, settings, code, JobSchema.of(code.graph()), undoSpill, null);
+    job =
+        new JobRuntime(
+            environment, settings, segments, code, JobSchema.of(code.graph()), undoSpill, null);
     job.exportMeters();
     tasks = job.getTasks();
     resubmissionTask = job.getResubmissionTask();
@@ -338,7 +340,7 @@ public final class TaskGraph implements Dataflow {
 
   @Override
   public JobPreparation prepareJob(WorkerJob code, JobSchema schema, JobPreparation.Plan plan) {
-    var prepared = new JobRuntime(environment, settings, code, schema, undoSpill, job);
+    var prepared = new JobRuntime(environment, settings, segments, code, schema, undoSpill, job);
     backups.setPreparedJob(prepared.getBackupStages());
     preparer =
         new JobPreparer(
@@ -421,6 +423,7 @@ public final class TaskGraph implements Dataflow {
 
   @Override
   public WorkerStatistics sampleStatistics() {
+    monitor.reportSegments(segments, epoch != null && !isWarmingUp);
     return monitor.sampleStatistics(current, epoch, isWarmingUp).toBuilder()
         .setSegmentCache(segments.getStatistics())
         .addAllFailedBackupHolders(backups.getFailedHolders())

@@ -11,6 +11,7 @@ import io.keyflow.api.graph.StageNode;
 import io.keyflow.operators.KeyedOperatorFactory;
 import io.keyflow.runtime.NodeEnvironment;
 import io.keyflow.state.DetachedKeyGroup;
+import io.keyflow.worker.segment.SegmentStore;
 import io.keyflow.worker.shuffle.TaskPartitioner;
 import io.keyflow.worker.table.ReferenceTables;
 import io.keyflow.worker.task.CallSupervisor;
@@ -38,6 +39,7 @@ record Tasks(List<List<SourceTask<?>>> sources, List<List<KeyedTask<?>>> stages)
       JobGraph graph,
       Map<String, Source> connectors,
       ReferenceTables tables,
+      SegmentStore segments,
       List<KeyedOperatorFactory<?>> operators) {
     var tasks = new Tasks(new ArrayList<>(), new ArrayList<>());
 
@@ -77,7 +79,8 @@ record Tasks(List<List<SourceTask<?>>> sources, List<List<KeyedTask<?>>> stages)
               operators.get(stageIndex),
               stageIndex,
               StageEventTime.of(graph, stage),
-              tables);
+              tables,
+              segments);
 
       tasks.stages.add(
           startThreads(
@@ -179,7 +182,8 @@ record Tasks(List<List<SourceTask<?>>> sources, List<List<KeyedTask<?>>> stages)
       KeyedOperatorFactory<O> operators,
       int stageIndex,
       StageEventTime eventTime,
-      ReferenceTables tables) {
+      ReferenceTables tables,
+      SegmentStore segments) {
     return new KeyedTask.Definition<>(
         operators.getStage(),
         stageIndex,
@@ -190,7 +194,9 @@ record Tasks(List<List<SourceTask<?>>> sources, List<List<KeyedTask<?>>> stages)
         settings.failures(),
         settings.source().maxTimerDelay(),
         environment.getClock(),
-        tables);
+        tables,
+        segments,
+        () -> environment.getRandom().nextLong());
   }
 
   private static <T extends MailboxTask> List<T> startThreads(

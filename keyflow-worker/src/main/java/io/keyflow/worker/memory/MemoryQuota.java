@@ -79,6 +79,10 @@ public final class MemoryQuota {
     return successor;
   }
 
+  WorkerMemory getMemory() {
+    return memory;
+  }
+
   /** Returns the one instance that this quota and its successors share. */
   public BackupMemory getBackupMemory() {
     return backupMemory;

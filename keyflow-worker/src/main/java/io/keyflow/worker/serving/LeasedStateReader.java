@@ -8,14 +8,19 @@ import io.keyflow.operators.view.ViewReader;
 import io.keyflow.query.backend.BackendReader;
 import io.keyflow.query.backend.InvalidReadException;
 import io.keyflow.query.backend.ReadOptions;
+import io.keyflow.query.backend.ReadPendingException;
 import io.keyflow.query.backend.ReadResult;
 import io.keyflow.query.backend.ReadSizeExceededException;
+import io.keyflow.state.cold.ColdAddress;
+import io.keyflow.state.cold.ColdRecord;
 import io.keyflow.worker.serving.ServingState.Ownership;
 import io.keyflow.worker.shuffle.TaskPartitioner;
 import java.lang.invoke.VarHandle;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalInt;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -204,12 +209,33 @@ final class LeasedStateReader implements BackendReader {
     ClassLoader previous = thread.getContextClassLoader();
     thread.setContextClassLoader(route.views.stages().getCode().classLoader());
     try {
-      return reader.readPage(route.indexInStage, keyGroup, key, keyLength, options.parameters());
+      ViewReader.Result outcome =
+          reader.readPage(route.indexInStage, keyGroup, key, keyLength, options.parameters());
+      while (outcome == ViewReader.Result.COLD) {
+        // The second read validates the stub again, which a compaction may have changed.
+        reader.setColdRecord(getColdRecord(route, reader.getColdAddress()));
+        try {
+          outcome =
+              reader.readPage(route.indexInStage, keyGroup, key, keyLength, options.parameters());
+        } finally {
+          reader.setColdRecord(null);
+        }
+      }
+      return outcome;
     } catch (InvalidParameterException e) {
       throw new InvalidReadException(String.valueOf(e.getMessage()));
     } finally {
       thread.setContextClassLoader(previous);
     }
+  }
+
+  /** No read waits for I/O on its thread (K11). */
+  private static ColdRecord getColdRecord(ViewRoute route, ColdAddress address) {
+    CompletableFuture<ColdRecord> load = route.views.stages().getColdRecords().loadRecord(address);
+    if (load.state() != Future.State.SUCCESS) {
+      throw new ReadPendingException(load);
+    }
+    return load.resultNow();
   }
 
   private boolean readIfOwner(
@@ -257,7 +283,7 @@ final class LeasedStateReader implements BackendReader {
           result.setAbsent(
               ownership.attempt(), reader.getVersion(), serving.computeLagMillis(readUpToNanos));
       case TOO_LARGE -> throw new ReadSizeExceededException();
-      case NOT_OWNED, BUSY -> {
+      case NOT_OWNED, BUSY, COLD -> {
         return false;
       }
     }

@@ -3,6 +3,7 @@ package io.keyflow.worker.shuffle;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -49,6 +50,11 @@ final class Channel {
   /** Any thread may call this. */
   long getQueuedBytes() {
     return queuedBytes.get();
+  }
+
+  /** Returns a view of the queue, for the reader's thread. */
+  Stream<StreamElement> streamElements() {
+    return elements.stream();
   }
 
   boolean hasElements() {

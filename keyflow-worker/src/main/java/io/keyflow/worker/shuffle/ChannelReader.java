@@ -2,6 +2,8 @@ package io.keyflow.worker.shuffle;
 
 import static java.util.Objects.requireNonNull;
 
+import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -46,6 +48,19 @@ public final class ChannelReader {
   /** Returns the index of the first unconsumed record in the batch that was last peeked. */
   public int getPosition() {
     return position;
+  }
+
+  /** Returns the offset of the first unconsumed byte since the start of the channel. */
+  public long getConsumedBytes() {
+    return consumedBytes;
+  }
+
+  /** Returns the elements that have not been consumed entirely, until the next consumption. */
+  public Iterable<StreamElement> listQueuedElements() {
+    StreamElement first = peekElement();
+    return first == null
+        ? List.of()
+        : () -> Stream.concat(Stream.of(first), channel.streamElements()).iterator();
   }
 
   /** Consumes the peeked batch up to the record at {@code newPosition}, or to its end. */

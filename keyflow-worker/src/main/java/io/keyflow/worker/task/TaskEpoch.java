@@ -2,6 +2,7 @@ package io.keyflow.worker.task;
 
 import io.keyflow.protocol.id.AttemptId;
 import io.keyflow.worker.memory.MemoryQuota;
+import io.keyflow.worker.memory.OffloadPolicy;
 import java.util.List;
 
 /**
@@ -17,6 +18,7 @@ public record TaskEpoch(
     JobClock jobClock,
     OutputQuota outputQuota,
     MemoryQuota memoryQuota,
+    OffloadPolicy offloadPolicy,
     BackupFeed backups,
     TaskListener listener,
     boolean isRecovery,

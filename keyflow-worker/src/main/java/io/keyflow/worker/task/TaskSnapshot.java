@@ -4,6 +4,7 @@ import io.keyflow.protocol.manifest.SplitPosition;
 import io.keyflow.protocol.manifest.StageWatermark;
 import io.keyflow.protocol.rejected.ResubmissionPosition;
 import io.keyflow.state.StateSnapshot;
+import io.keyflow.state.cold.SegmentUsage;
 import io.keyflow.worker.shuffle.Barrier;
 import java.util.List;
 
@@ -22,13 +23,18 @@ public sealed interface TaskSnapshot {
   record OfResubmission(Barrier barrier, List<OutputBlock> outputs, ResubmissionPosition position)
       implements TaskSnapshot {}
 
-  /** The state and the clocks of a keyed task. The receiver must close both states. */
+  /**
+   * The state and the clocks of a keyed task. The receiver must close both states.
+   *
+   * @param segments those that the state refers to or has pending, if the barrier is saved (K4)
+   */
   record OfStage(
       Barrier barrier,
       List<OutputBlock> outputs,
       int stageIndex,
       StateSnapshot state,
       StateSnapshot loggedState,
+      List<SegmentUsage> segments,
       StageWatermark clocks,
       long durationNanos)
       implements TaskSnapshot {}

@@ -23,9 +23,12 @@ import io.keyflow.protocol.id.OwnershipEpoch;
 import io.keyflow.protocol.manifest.SplitPosition;
 import io.keyflow.protocol.rejected.Resubmission;
 import io.keyflow.state.DetachedKeyGroup;
+import io.keyflow.state.cold.ColdAddress;
+import io.keyflow.state.cold.ColdRecord;
 import io.keyflow.worker.backup.Backups;
 import io.keyflow.worker.backup.LogParts;
 import io.keyflow.worker.dataflow.CatchUpSample;
+import io.keyflow.worker.dataflow.ColdRecordCache;
 import io.keyflow.worker.dataflow.Dataflow;
 import io.keyflow.worker.dataflow.DataflowPlan;
 import io.keyflow.worker.dataflow.Handoff;
@@ -134,6 +137,14 @@ final class FakeDataflow implements Dataflow, JobStages {
         duringRead.run();
         return readResult;
       }
+
+      @Override
+      public ColdAddress getColdAddress() {
+        throw new UnsupportedOperationException();
+      }
+
+      @Override
+      public void setColdRecord(ColdRecord record) {}
 
       @Override
       public long getVersion() {
@@ -266,6 +277,11 @@ final class FakeDataflow implements Dataflow, JobStages {
   @Override
   public CatchUpSample sampleCatchUp() {
     return new CatchUpSample(lagMillis, isReplayed, 0);
+  }
+
+  @Override
+  public ColdRecordCache getColdRecords() {
+    throw new UnsupportedOperationException();
   }
 
   @Override

@@ -15,6 +15,7 @@ import io.keyflow.testsupport.connector.SimulatedStore;
 import io.keyflow.testsupport.runtime.SimulatedProcess;
 import io.keyflow.testsupport.runtime.SimulatedTasklet;
 import io.keyflow.worker.WorkerConfig;
+import io.keyflow.worker.memory.OffloadSettings;
 import io.keyflow.worker.segment.SegmentService;
 import io.keyflow.worker.shuffle.ShuffleConfig;
 import io.keyflow.worker.shuffle.TaskPartitioner;
@@ -75,7 +76,10 @@ final class TestWorker implements DataflowListener {
             TASK_COUNT,
             Settings.bind(ShuffleConfig.class, Settings.selectSection(settings, "shuffle")),
             Settings.bind(SourceConfig.class, Settings.selectSection(settings, "source")),
-            new FailureSettings(worker.functionTimeout(), worker.heldEventsSize().bytes(), "test"));
+            new FailureSettings(worker.functionTimeout(), worker.heldEventsSize().bytes(), "test"),
+            worker.stateMemory().bytes() == 0
+                ? OffloadSettings.DISABLED
+                : new OffloadSettings(worker.stateMemory().bytes(), 0));
     dataflow =
         new TaskGraph(
             environment,

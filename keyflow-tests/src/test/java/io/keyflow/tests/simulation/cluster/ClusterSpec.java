@@ -32,6 +32,9 @@ public record ClusterSpec(
   public static final String FIVE_COORDINATORS =
       "coordinator-0:7000,coordinator-1:7000,coordinator-2:7000,coordinator-3:7000,coordinator-4:7000";
 
+  /** The setting with which most keys are cold. */
+  public static final Map<String, String> COLD_KEYS = Map.of("worker.state-memory", "1B");
+
   private static final int MIN_KEY_GROUP_COUNT = 16;
   private static final int KEY_GROUPS_PER_WORKER = 4;
 
@@ -58,6 +61,16 @@ public record ClusterSpec(
   /** Returns far fewer than 16,384, because the cost of a run grows with the key group count. */
   int getKeyGroupCount() {
     return Math.max(MIN_KEY_GROUP_COUNT, KEY_GROUPS_PER_WORKER * workerCount);
+  }
+
+  /** Returns whether workers have so little memory that they offload every key that they can. */
+  public boolean hasColdKeys() {
+    return settings.entrySet().containsAll(COLD_KEYS.entrySet());
+  }
+
+  /** With more keys, most stay unchanged for longer than an offload takes. */
+  int getKeyCount() {
+    return getKeyGroupCount() * (hasColdKeys() ? 6 : 2);
   }
 
   Sections bindSections(Map<String, String> nodeSettings) {

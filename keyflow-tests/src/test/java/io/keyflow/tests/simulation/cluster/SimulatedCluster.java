@@ -86,8 +86,7 @@ public final class SimulatedCluster implements AutoCloseable {
     deadLetterSink = new SimulatedSink(events);
     IntStream.range(0, spec.splitCount()).forEach(_ -> source.addSplit());
     producer =
-        new InputProducer(
-            events, source, spec.job(), spec.getKeyGroupCount(), 2 * spec.getKeyGroupCount());
+        new InputProducer(events, source, spec.job(), spec.getKeyGroupCount(), spec.getKeyCount());
     timeChecker = new TimeChecker(events, producer, sections.source().maxTimerDelay());
     auditSink = new SimulatedSink(events);
     deploymentChecker = new DeploymentChecker(events, producer, auditSink);

@@ -1,6 +1,7 @@
 package io.keyflow.tests.simulation.cluster;
 
 import io.keyflow.query.backend.QueryBackend;
+import io.keyflow.query.backend.ReadPendingException;
 import io.keyflow.query.backend.ReadResult;
 import io.keyflow.query.execution.LocationService;
 import io.keyflow.query.execution.QueryMetrics;
@@ -15,7 +16,9 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
 
@@ -100,7 +103,7 @@ final class SimulatedQueryServer {
   /** Passes the answer to {@code listener}, or nothing if the query is refused. */
   void readKey(SimulatedQuery query, Consumer<Optional<ReadResult>> listener) {
     if (confirmer.isEmpty()) {
-      listener.accept(reader.apply(query));
+      answerQuery(query, listener);
       return;
     }
     connections
@@ -108,7 +111,36 @@ final class SimulatedQueryServer {
             query.connectionId(), _ -> new SimulatedQueryConnection(confirmer.get(), thread))
         .addQuery(
             query.clientReadingNanos(),
-            isConfirmed -> listener.accept(isConfirmed ? reader.apply(query) : Optional.empty()));
+            isConfirmed -> {
+              if (isConfirmed) {
+                answerQuery(query, listener);
+              } else {
+                listener.accept(Optional.empty());
+              }
+            });
+  }
+
+  private void answerQuery(SimulatedQuery query, Consumer<Optional<ReadResult>> listener) {
+    Optional<ReadResult> answer;
+    try {
+      answer = reader.apply(query);
+    } catch (ReadPendingException e) {
+      var _ =
+          Objects.requireNonNullElse(
+                  e.getWait().findPendingChange(), CompletableFuture.completedFuture(null))
+              .whenComplete(
+                  (_, failure) ->
+                      thread.execute(
+                          () -> {
+                            if (failure == null) {
+                              answerQuery(query, listener);
+                            } else {
+                              listener.accept(Optional.empty());
+                            }
+                          }));
+      return;
+    }
+    listener.accept(answer);
   }
 
   /** Calls {@code listener} once, when the status differs from {@code knownStatus}. */

@@ -9,6 +9,7 @@ import io.keyflow.operators.view.KeyHeldException;
 import io.keyflow.protocol.NodeAddress;
 import io.keyflow.protocol.manifest.JobDescriptor;
 import io.keyflow.query.backend.BackendReader;
+import io.keyflow.query.backend.ReadPendingException;
 import io.keyflow.query.backend.ReadResult;
 import io.keyflow.query.backend.WitnessedLease;
 import io.keyflow.routing.Endpoint;
@@ -112,6 +113,7 @@ public final class SimulatedWorker {
                 node,
                 sections.cluster(),
                 sections.lease(),
+                sections.checkpoint(),
                 sections.recovery(),
                 sections.worker(),
                 sections.shuffle(),
@@ -272,17 +274,21 @@ public final class SimulatedWorker {
       return false;
     }
     isProbing = true;
-    boolean isAnswered =
-        process.isAlive()
-            && readAndCheck(
-                    probeReader,
-                    view,
-                    key,
-                    cluster.getAnswerChecker().getActivatedAttemptNumber(),
-                    cluster.getEvents().getWallMillis())
-                .isPresent();
-    isProbing = false;
-    return isAnswered;
+    try {
+      return process.isAlive()
+          && readAndCheck(
+                  probeReader,
+                  view,
+                  key,
+                  cluster.getAnswerChecker().getActivatedAttemptNumber(),
+                  cluster.getEvents().getWallMillis())
+              .isPresent();
+    } catch (ReadPendingException _) {
+      queryDirectly(view, key, false, () -> {}); // That answer is checked after the key's load.
+      return false;
+    } finally {
+      isProbing = false;
+    }
   }
 
   /** Frees the worker's off-heap memory after the run. */

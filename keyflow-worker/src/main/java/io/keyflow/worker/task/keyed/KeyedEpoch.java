@@ -9,6 +9,7 @@ import io.keyflow.protocol.control.AttemptFailure;
 import io.keyflow.protocol.manifest.StageWatermark;
 import io.keyflow.runtime.Clock;
 import io.keyflow.runtime.Tasklet;
+import io.keyflow.state.cold.SegmentUsage;
 import io.keyflow.worker.memory.MemoryQuota;
 import io.keyflow.worker.shuffle.Barrier;
 import io.keyflow.worker.shuffle.ChannelReader;
@@ -23,6 +24,7 @@ import io.keyflow.worker.task.TaskOutput;
 import io.keyflow.worker.task.TaskSnapshot;
 import io.keyflow.worker.task.index.IndexDriver;
 import io.keyflow.worker.task.source.SplitLag;
+import java.util.List;
 
 /**
  * One ownership epoch of a keyed task that has its key groups: it feeds the aligned input to the
@@ -63,6 +65,8 @@ final class KeyedEpoch<O> {
   private final TimerGate timerGate;
   private final MemoryQuota.Account memoryAccount;
   private final WatermarkGate watermarkGate;
+  private final ColdKeyLoader coldKeyLoader;
+  private final SegmentDriver segmentDriver;
   private final TimerDriver timerDriver;
   private final TimerWaits timerWaits;
   private final ReplayTracker replayTracker;
@@ -95,7 +99,10 @@ final class KeyedEpoch<O> {
     }
     heldEvents = operator.getHeldEvents();
     AttemptSchedules schedules = task.selectSchedules(epoch.attempt());
-    timerDriver = new TimerDriver(operator, clock);
+    coldKeyLoader = new ColdKeyLoader(task, operator, input);
+    operator.setColdKeyListener(coldKeyLoader::awaitKey);
+    segmentDriver = task.getSegmentDriver();
+    timerDriver = new TimerDriver(operator, coldKeyLoader, clock);
     heldEventDriver = schedules.heldEventDriver();
     watermarkGate = schedules.watermarkGate();
     timerGate = new TimerGate(definition.maxTimerDelay());
@@ -114,7 +121,7 @@ final class KeyedEpoch<O> {
     }
     timerWaits = new TimerWaits(definition.stage().name(), definition.maxTimerDelay());
     statistics.setTimerWaits(timerWaits);
-    statistics.setStateStatistics(operator.getStatistics());
+    segmentDriver.startEpoch(epoch.offloadPolicy());
     this.memoryAccount = epoch.memoryQuota().openAccount(statistics.getStateStatistics());
 
     statistics.setWatermarkMillis(clocks.getEventTimeMillis());
@@ -133,9 +140,16 @@ final class KeyedEpoch<O> {
                         definition.shuffle().bufferTime()),
                 definition.taskCount()),
         clock.getElapsedNanos());
+    coldKeyLoader.applyRecords();
     boolean hasIndexWork = indexDriver.isPrimary() && runIndexWork();
-    long waitNanos = runOperator();
+    long waitNanos = Math.min(runOperator(), coldKeyLoader.finishStep());
     output.flush();
+    // Offloads do not compete with the replay that queries wait for, unless it needs their memory.
+    boolean mayOffload =
+        isInputCaughtUp
+            || epoch.memoryQuota().isExhausted(false)
+            || epoch.offloadPolicy().isInputTooFast();
+    waitNanos = Math.min(waitNanos, segmentDriver.runStep(mayOffload));
     return hasIndexWork ? Tasklet.RUN_AGAIN : waitNanos;
   }
 
@@ -146,6 +160,7 @@ final class KeyedEpoch<O> {
     if (unfilledIndexes != 0
         && !hasOverrunMemory
         && !checkMemory()
+        && !epoch.offloadPolicy().isInputTooFast()
         && !output.getPauseRequest().includesRequest(PauseRequest.SOURCES)) {
       hasMoreWork |= indexDriver.runFillSlice();
     }
@@ -168,7 +183,8 @@ final class KeyedEpoch<O> {
   }
 
   private long runOperator() {
-    boolean isMemoryFull = checkMemory();
+    boolean isAwaitingOffload = segmentDriver.updateInputPause();
+    boolean isMemoryFull = checkMemory() || isAwaitingOffload;
     clocks.advanceToPresent(isMemoryFull && epoch.memoryQuota().isStateFull());
     if (hasOverrunMemory) {
       return Tasklet.WAIT_FOR_WAKE_UP;
@@ -218,7 +234,11 @@ final class KeyedEpoch<O> {
         return Tasklet.RUN_AGAIN; // More input could keep those keys held indefinitely.
       }
       case RecordBatch _ -> {
-        processBatches();
+        if (!processBatches()) {
+          return isMemoryFull
+              ? OutputQuota.RETRY_NANOS
+              : Math.min(computeTimerWaitNanos(), heldEventDriver.computeWaitNanos());
+        }
       }
       case Barrier barrier -> takeSnapshot(barrier);
       case Progress progress -> applyProgress(progress);
@@ -229,7 +249,7 @@ final class KeyedEpoch<O> {
   /** Updates this task's part of the memory quota, and returns whether the quota is exhausted. */
   private boolean checkMemory() {
     if (memoryAccount.isMeasurementDue()) {
-      statistics.setStateStatistics(operator.getStatistics());
+      segmentDriver.measureState();
     }
     memoryAccount.setStatistics(statistics.getStateStatistics());
     if (!hasOverrunMemory && memoryAccount.isOverrun()) {
@@ -248,7 +268,7 @@ final class KeyedEpoch<O> {
 
   private long computeTimerWaitNanos() {
     long timerMillis = operator.getNextProcessingTimerMillis();
-    if (timerMillis == Long.MAX_VALUE) {
+    if (timerMillis == Long.MAX_VALUE || timerDriver.isAwaitingKey()) {
       return Tasklet.WAIT_FOR_WAKE_UP;
     }
     return MILLISECONDS.toNanos(
@@ -259,13 +279,16 @@ final class KeyedEpoch<O> {
 
   /**
    * Processes several small batches in one step. With one each, they would queue up while the
-   * maintenance between steps is writing a snapshot.
+   * maintenance between steps is writing a snapshot. Returns false if the next record's key is
+   * being loaded.
    */
-  private void processBatches() {
+  private boolean processBatches() {
+    long stopCount = coldKeyLoader.getStopCount();
     double remainingBytes = Math.min(MAX_STEP_BYTES, statistics.getBytesPerNano() * STEP_NANOS);
     long endProcessingNanos = statistics.getProcessingNanos() + (long) STEP_NANOS;
     int callBytes = FIRST_CALL_BYTES;
     while (remainingBytes > 0
+        && coldKeyLoader.getStopCount() == stopCount
         && statistics.getProcessingNanos() < endProcessingNanos
         && !isFull()
         && input.peekElement() instanceof RecordBatch batch
@@ -274,6 +297,7 @@ final class KeyedEpoch<O> {
       remainingBytes -= processedBytes;
       callBytes += processedBytes;
     }
+    return coldKeyLoader.getStopCount() == stopCount;
   }
 
   /** Processes records until {@code stepBytes} is exceeded, and returns their size. */
@@ -314,6 +338,10 @@ final class KeyedEpoch<O> {
     var outputs = output.writeBarrier(forwarded);
     StageWatermark barrierClocks = indexDriver.recordFills(clocks.getSavedClocks());
     BackupCapture.Capture capture = task.prepareSnapshot(barrier);
+    List<SegmentUsage> segments =
+        capture.request().isUploaded() || capture.request().isStored()
+            ? operator.getColdKeys().listSegments()
+            : List.of();
     operator.startSnapshot(
         capture.request(),
         snapshot -> {
@@ -328,6 +356,7 @@ final class KeyedEpoch<O> {
                       definition.stageIndex(),
                       snapshot.stored(),
                       snapshot.logged(),
+                      segments,
                       barrierClocks,
                       durationNanos));
         });

@@ -16,6 +16,7 @@ import io.keyflow.protocol.manifest.StageWatermark;
 import io.keyflow.runtime.Clock;
 import io.keyflow.state.CopyLoader;
 import io.keyflow.state.DetachedKeyGroup;
+import io.keyflow.worker.segment.SegmentStore;
 import io.keyflow.worker.shuffle.Barrier;
 import io.keyflow.worker.shuffle.ShuffleConfig;
 import io.keyflow.worker.table.ReferenceTables;
@@ -50,7 +51,9 @@ public final class KeyedTask<O> extends MailboxTask implements HeldEventHandler 
       FailureSettings failures,
       Duration maxTimerDelay,
       Clock clock,
-      ReferenceTables tables) {}
+      ReferenceTables tables,
+      SegmentStore segments,
+      LongSupplier segmentNonces) {}
 
   /** Each may occupy a core until the process ends. */
   public static final int MAX_ABANDONED_THREAD_COUNT = 4;
@@ -60,6 +63,7 @@ public final class KeyedTask<O> extends MailboxTask implements HeldEventHandler 
   private final Definition<O> definition;
   private volatile KeyedOperator operator;
   private BackupCapture backupCapture;
+  private SegmentDriver segmentDriver;
   private volatile ReplayTracker replayTracker;
   private boolean isOperatorReleased;
 
@@ -78,6 +82,7 @@ public final class KeyedTask<O> extends MailboxTask implements HeldEventHandler 
   private @Nullable KeyedEpoch<O> current;
   private @Nullable AttemptSchedules schedules;
 
+  @SuppressWarnings("this-escape") // Only a step starts the I/O that wakes the task up.
   public KeyedTask(Definition<O> definition) {
     this.definition = definition;
     output =
@@ -88,6 +93,7 @@ public final class KeyedTask<O> extends MailboxTask implements HeldEventHandler 
             .operators()
             .createOperator(output, getCallGuard(), definition.failures().jobFingerprint());
     backupCapture = new BackupCapture(definition, operator);
+    segmentDriver = new SegmentDriver(definition, operator, statistics, this::wakeUp);
     replayTracker = new ReplayTracker(operator);
   }
 
@@ -101,6 +107,10 @@ public final class KeyedTask<O> extends MailboxTask implements HeldEventHandler 
 
   public ReplayTracker getReplayTracker() {
     return replayTracker;
+  }
+
+  SegmentDriver getSegmentDriver() {
+    return segmentDriver;
   }
 
   /** Returns the schedules of {@code attempt}, and discards any others. */
@@ -156,6 +166,7 @@ public final class KeyedTask<O> extends MailboxTask implements HeldEventHandler 
                   .takeOver(
                       previous, output, getCallGuard(), definition.failures().jobFingerprint());
           backupCapture = new BackupCapture(definition, operator);
+          segmentDriver = new SegmentDriver(definition, operator, statistics, this::wakeUp);
           replayTracker =
               predecessor.replayTracker.createSuccessor(
                   operator, predecessor.statistics.getWatermarkMillis());
@@ -261,7 +272,10 @@ public final class KeyedTask<O> extends MailboxTask implements HeldEventHandler 
   public void refreshStatistics() {
     postCommand(
         () -> {
-          statistics.setStateStatistics(operator.getStatistics());
+          segmentDriver.measureState();
+          if (current != null) {
+            segmentDriver.listSegmentsIfDue();
+          }
           statistics.setHeldSummary(
               current == null ? HeldEvents.Summary.NONE : operator.getHeldEvents().getSummary());
         });

@@ -4,9 +4,12 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.keyflow.operators.held.HeldEvents;
 import io.keyflow.operators.record.RecordLayout;
+import io.keyflow.protocol.control.ColdStateStatistics;
 import io.keyflow.protocol.control.WaitCondition;
 import io.keyflow.routing.KeyGroups;
 import io.keyflow.state.StateStatistics;
+import io.keyflow.state.cold.ColdStatistics;
+import io.keyflow.state.cold.SegmentUsage;
 import io.keyflow.worker.shuffle.Progress;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -37,6 +40,10 @@ public final class KeyedTaskStatistics {
   private final AtomicLong processingNanos = new AtomicLong();
   private final AtomicLong inputBytes = new AtomicLong();
   private final AtomicLong outputBytes = new AtomicLong();
+  private final AtomicLong loadedKeyCount = new AtomicLong();
+  private final AtomicLong offloadedBytes = new AtomicLong();
+  private final AtomicLong compactedBytes = new AtomicLong();
+  private final AtomicLong inputPauseNanos = new AtomicLong();
   private final SpscArrayQueue<String> keySamples = new SpscArrayQueue<>(KEY_SAMPLE_CAPACITY);
   private final int[] recordCountByKeyGroup = new int[KeyGroups.COUNT];
   private int recordsUntilSample;
@@ -53,6 +60,9 @@ public final class KeyedTaskStatistics {
   private volatile boolean isRestoredLimitRecorded;
   private volatile boolean isReadUpToFrozen;
   private volatile @Nullable TimerWaits timerWaits;
+  private volatile ColdStatistics coldStatistics = ColdStatistics.EMPTY;
+  private volatile @Nullable List<SegmentUsage> segments;
+  private volatile @Nullable WaitCondition loadWait;
   private volatile long barrierLagMillis = Long.MAX_VALUE;
 
   /** Returns the {@link Progress#readUpToNanos} that the task's state reflects. */
@@ -145,6 +155,8 @@ public final class KeyedTaskStatistics {
 
   void resetReadUpTo() {
     timerWaits = null;
+    loadWait = null;
+    segments = null;
     barrierLagMillis = Long.MAX_VALUE;
     isReadUpToFrozen = false;
     setRestoredLimit(Progress.UNKNOWN_TIME, false);
@@ -152,7 +164,54 @@ public final class KeyedTaskStatistics {
   }
 
   public Optional<WaitCondition> getWaitCondition() {
-    return Optional.ofNullable(timerWaits).flatMap(TimerWaits::getWaitCondition);
+    return Optional.ofNullable(loadWait)
+        .or(() -> Optional.ofNullable(timerWaits).flatMap(TimerWaits::getWaitCondition));
+  }
+
+  void setLoadWait(@Nullable WaitCondition condition) {
+    loadWait = condition;
+  }
+
+  ColdStatistics getColdStatistics() {
+    return coldStatistics;
+  }
+
+  void setColdStatistics(ColdStatistics statistics) {
+    coldStatistics = statistics;
+  }
+
+  /** Returns the segments of the task's key groups, or null until it has them all. */
+  public @Nullable List<SegmentUsage> getSegments() {
+    return segments;
+  }
+
+  void setSegments(List<SegmentUsage> segments) {
+    this.segments = segments;
+  }
+
+  void countLoadedKey() {
+    loadedKeyCount.incrementAndGet();
+  }
+
+  void addSegmentBytes(int byteCount, boolean isCompaction) {
+    (isCompaction ? compactedBytes : offloadedBytes).addAndGet(byteCount);
+  }
+
+  void addInputPause(long durationNanos) {
+    inputPauseNanos.addAndGet(durationNanos);
+  }
+
+  /** Adds this task's cold state to that of its worker. All its tasks pause the input together. */
+  public void addColdState(ColdStateStatistics.Builder sum) {
+    ColdStatistics cold = coldStatistics;
+    sum.setKeyCount(sum.getKeyCount() + cold.coldKeyCount())
+        .setLiveBytes(sum.getLiveBytes() + cold.liveBytes())
+        .setSegmentBytes(sum.getSegmentBytes() + cold.segmentBytes())
+        .setSegmentCount(sum.getSegmentCount() + cold.segmentCount())
+        .setLoadedKeyCount(sum.getLoadedKeyCount() + loadedKeyCount.get())
+        .setOffloadedBytes(sum.getOffloadedBytes() + offloadedBytes.get())
+        .setCompactedBytes(sum.getCompactedBytes() + compactedBytes.get())
+        .setInputPauseNanos(Math.max(sum.getInputPauseNanos(), inputPauseNanos.get()));
   }
 
   void setTimerWaits(TimerWaits waits) {
@@ -178,6 +237,7 @@ public final class KeyedTaskStatistics {
   /** Takes over what describes the state, with the state itself. */
   void continueFrom(KeyedTaskStatistics predecessor) {
     stateStatistics = predecessor.stateStatistics;
+    coldStatistics = predecessor.coldStatistics;
     heldSummary = predecessor.heldSummary;
     recentBytes = predecessor.recentBytes;
     recentNanos = predecessor.recentNanos;

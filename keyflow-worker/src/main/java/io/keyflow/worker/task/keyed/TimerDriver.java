@@ -20,20 +20,30 @@ final class TimerDriver {
   private static final long NO_PHASE = Long.MAX_VALUE;
 
   private final KeyedOperator operator;
+  private final ColdKeyLoader loader;
   private final Clock clock;
   private long timerPhaseStartNanos = NO_PHASE;
   private long inputPhaseEndNanos = Long.MIN_VALUE;
+  private boolean isAwaitingKey;
 
-  TimerDriver(KeyedOperator operator, Clock clock) {
+  TimerDriver(KeyedOperator operator, ColdKeyLoader loader, Clock clock) {
+    this.loader = loader;
     this.operator = operator;
     this.clock = clock;
   }
 
+  /** Returns whether the last step has stopped at a timer whose key is being loaded. */
+  boolean isAwaitingKey() {
+    return isAwaitingKey;
+  }
+
   /**
    * Fires due timers for one step, unless the input has priority. Returns false if more timers must
-   * follow.
+   * follow. While a timer's key is loaded, the input continues.
    */
   boolean fireDueTimers(boolean hasInput) {
+    isAwaitingKey = false;
+    long stopCount = loader.getStopCount();
     long startNanos = clock.getElapsedNanos();
     if (hasInput && startNanos < inputPhaseEndNanos) {
       return true;
@@ -44,6 +54,11 @@ final class TimerDriver {
         count *= 2) {
       if (operator.fireTimers(count)) {
         timerPhaseStartNanos = NO_PHASE;
+        return true;
+      }
+      if (loader.getStopCount() != stopCount) {
+        isAwaitingKey = true;
+        loader.requestTimerKeys();
         return true;
       }
       nowNanos = clock.getElapsedNanos();
