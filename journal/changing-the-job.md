@@ -66,3 +66,13 @@ The old source tasks now pass their positions on, an added source has no replay,
 
 A query could be refused instead of waiting for four reasons: the wait ended after 300 ms; the attempt began between the check and the read; a witness's refusal of the old lease
 outlasted the wait, for the whole pipeline; and an `MGET` had keys on both sides of the switch.
+
+## The first deployment of a process
+
+It links about 45 lambdas inside the pause, and runs the takeover in the interpreter. The ahead-of-time cache did not help, because its training had no deployment. Now it ends with one.
+Each row is one run of the smoke profile with two workers and 2,000 scans a second, on four cores of a shared machine. A cache without that step was not measured, so the times include the cache's other gains.
+
+| | Classes that a worker loads in the first, second and third switch | `refusal_ms` |
+|---|---|---|
+| No cache | 46, 1, 0 | 269, 190, 114 |
+| A cache whose training has a deployment | 1, 0, 0 | 186, 121, 138 |

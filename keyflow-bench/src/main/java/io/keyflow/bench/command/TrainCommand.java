@@ -110,7 +110,10 @@ public final class TrainCommand implements Subcommand {
         new TrainingNodes(securityDirectory));
   }
 
-  /** The recording worker joins, takes over its machine's gateway, and has backups promoted. */
+  /**
+   * The recording worker joins, takes over its machine's gateway, has backups promoted, and changes
+   * its job.
+   */
   private void runTraining(TestCluster cluster) throws InterruptedException {
     try (var load =
         new LoadGenerator(
@@ -123,6 +126,9 @@ public final class TrainCommand implements Subcommand {
       runSteadyPhase(cluster);
       runRecovery(cluster, "worker-1", FaultInjector::killNode);
       runRecovery(cluster, "worker-0", FaultInjector::loseNode);
+      // Last, because the nodes' configured job must get most of the profile.
+      StepLog.printStep("Training a deployment");
+      cluster.deployJob();
     }
   }
 
