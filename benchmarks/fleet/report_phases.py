@@ -115,8 +115,10 @@ def main():
         events_by_host[file.parent.parent.name] += [event for event in read_json_lines(file)
                                                     if event["type"] in PHASES or event["type"] == "attempt_started"]
     samples_by_host = {file.parent.name: read_json_lines(file) for file in options.directory.glob("*/recoveries.log")}
-    print_report([Loss(cut, events_by_host, samples_by_host) for cut in result["cuts"]],
-                 [fault for fault in result["faults"] if fault["time_ms"] in {cut["time_ms"] for cut in result["cuts"]}])
+    # The loss of a drained machine starts no attempt.
+    faults = {fault["time_ms"]: fault for fault in result["faults"] if fault["new_attempt_count"]}
+    cuts = [cut for cut in result["cuts"] if cut["time_ms"] in faults]
+    print_report([Loss(cut, events_by_host, samples_by_host) for cut in cuts], [faults[cut["time_ms"]] for cut in cuts])
 
 
 if __name__ == "__main__":
