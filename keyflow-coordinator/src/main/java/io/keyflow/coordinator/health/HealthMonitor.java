@@ -353,6 +353,7 @@ public final class HealthMonitor implements LeaderComponent {
         && fault.kind() != Kind.UNREACHABLE
         && fault.kind() != Kind.NO_LEASE
         && (fault.kind() != Kind.DEGRADED_MACHINE || fault.sinceNanos() >= removal.timeNanos())
+        && fault.getMachines().stream().noneMatch(machines::hasSevereSteal)
         && fault.sinceNanos() - removal.timeNanos()
             < INHERITANCE_WINDOW_TIMEOUT_COUNT * config.unhealthyTimeout().toNanos()
         && (keyGroups.intersects(removal.keyGroups())

@@ -43,6 +43,15 @@ final class MachineDelayDetector {
   /** Workers with a greater multiple of the median CPU time per record are still compiling. */
   private static final double MAX_WARM_CPU_COST = 2;
 
+  /**
+   * From this share of withheld CPU time on, a machine's queries are late in most seconds, and it
+   * usually lasts longer than a drain. See journal/where-the-time-goes.md.
+   */
+  private static final double MIN_SEVERE_STEAL_FRACTION = 0.55;
+
+  /** The share of the timeout after which such a machine is drained. */
+  private static final double SEVERE_STEAL_TIMEOUT_FRACTION = 0.4;
+
   private static final double MAX_INPUT_VARIATION = 1.15;
 
   /** The measure that is furthest above its limit. */
@@ -57,6 +66,7 @@ final class MachineDelayDetector {
     private long startNanos;
     private double remainingGapSeconds;
     private double unexplainedSeconds;
+    private double severeStealSeconds;
     private boolean excludesLoad;
     private String drainEvidence = "";
   }
@@ -74,6 +84,12 @@ final class MachineDelayDetector {
   /** Returns whether {@code machine} is in a late period, however short. */
   boolean isLate(String machine) {
     return periodsByMachine.containsKey(machine);
+  }
+
+  /** Returns whether the machine is late because of its hypervisor, whatever data it has. */
+  boolean hasSevereSteal(String machine) {
+    LatePeriod period = periodsByMachine.get(machine);
+    return period != null && period.severeStealSeconds > 0;
   }
 
   /** Returns whether this sample of one machine's workers or standbys is late. */
@@ -159,14 +175,21 @@ final class MachineDelayDetector {
         isSteal
             && job.isCaughtUp()
             && computeTrimmedMean(workers, MemberLoad::lateHeartbeatsPerSecond) == 0;
-    if (isHarmless || (!period.excludesLoad && (isOverloaded || isCompiling))) {
+    double stealFraction = computeMean(workers, load -> load.contention().stealFraction());
+    boolean isSevereSteal = stealFraction >= MIN_SEVERE_STEAL_FRACTION;
+    if (isHarmless || (!isSevereSteal && !period.excludesLoad && (isOverloaded || isCompiling))) {
       return;
     }
     period.unexplainedSeconds += job.stepSeconds();
-    String evidence = delay.format().formatted(Math.round(100 * Math.min(1, delay.value())));
+    period.severeStealSeconds += isSevereSteal ? job.stepSeconds() : 0;
+    String evidence =
+        isSevereSteal
+            ? STEAL_FORMAT.formatted(Math.round(100 * stealFraction))
+            : delay.format().formatted(Math.round(100 * Math.min(1, delay.value())));
     boolean isDrainDue =
-        period.unexplainedSeconds >= timeoutSeconds / 2
-            && (job.nowNanos() - period.startNanos) / 1e9 >= 3 * timeoutSeconds;
+        period.severeStealSeconds >= SEVERE_STEAL_TIMEOUT_FRACTION * timeoutSeconds
+            || (period.unexplainedSeconds >= timeoutSeconds / 2
+                && (job.nowNanos() - period.startNanos) / 1e9 >= 3 * timeoutSeconds);
     if (isDrainDue || period.unexplainedSeconds >= timeoutSeconds) {
       evidenceByDegradedMachine.put(name, evidence);
       period.excludesLoad = true; // Without its splits, its CPU time per record rises.

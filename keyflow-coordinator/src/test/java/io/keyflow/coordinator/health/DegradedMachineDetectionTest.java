@@ -39,11 +39,40 @@ class DegradedMachineDetectionTest {
     assertThat(
             runUntilDegraded(
                 (sample, second) -> {
-                  sample.stolenCoreCount = second % 3 == 2 ? 3.3 : 4.8;
+                  sample.stolenCoreCount = second % 3 == 2 ? 3.3 : 4.3;
                   sample.lateHeartbeatsPerSecond = 0.3;
                 }))
         .hasValue(15);
+    assertThat(evidence).isEqualTo("its hypervisor withholds 54% of its CPU time");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void findsMachineThatLosesMostOfItsCoresAfterTwoSeconds(boolean isJobCaughtUp) {
+    isCaughtUp = isJobCaughtUp;
+    assertThat(
+            runUntilDegraded(
+                (sample, _) -> {
+                  sample.stolenCoreCount = 4.8;
+                  sample.cpuNanosPerRecord *= 2.8;
+                  sample.lateHeartbeatsPerSecond = 0.3;
+                  sample.queryStallFraction = 0.1;
+                }))
+        .as("the index of the sample")
+        .hasValue(1);
     assertThat(evidence).isEqualTo("its hypervisor withholds 60% of its CPU time");
+  }
+
+  @Test
+  void keepsMachineThatLosesMostOfItsCoresForSingleSeconds() {
+    runSteadyState();
+    assertThat(
+            runUntilDegraded(
+                (sample, second) -> {
+                  sample.stolenCoreCount = second % 10 == 0 ? 5.5 : 1;
+                  sample.lateHeartbeatsPerSecond = 0.3;
+                }))
+        .isEmpty();
   }
 
   @Test

@@ -2,6 +2,7 @@ package io.keyflow.testsupport.runtime;
 
 import static java.util.Objects.requireNonNull;
 
+import io.keyflow.runtime.CpuContention;
 import io.keyflow.runtime.NodeEnvironment;
 import io.keyflow.runtime.Scheduler;
 import io.keyflow.runtime.Tasklet;
@@ -41,6 +42,7 @@ public final class SimulatedProcess implements NodeEnvironment {
   private SimulatedDisk disk;
   private boolean holdsBlockingCalls;
   private long blockingCallCount;
+  private CpuContention contention = CpuContention.NONE;
   private long cpuLoadEndNanos;
   private int pauseCount;
   private boolean isAlive = true;
@@ -176,6 +178,16 @@ public final class SimulatedProcess implements NodeEnvironment {
   @Override
   public void generateCpuLoad(double coreCount, Duration duration) {
     cpuLoadEndNanos = events.getNowNanos() + duration.toNanos();
+  }
+
+  /** Changes only what the process measures. */
+  public void setStealFraction(double fraction) {
+    contention = new CpuContention(fraction, 0, 0);
+  }
+
+  @Override
+  public CpuContention measureCpuContention(boolean includesCoreWait) {
+    return contention;
   }
 
   public boolean isGeneratingCpuLoad() {

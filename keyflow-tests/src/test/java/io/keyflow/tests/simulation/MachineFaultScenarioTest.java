@@ -50,6 +50,23 @@ class MachineFaultScenarioTest extends SimulationScenario {
     assertNoRollback();
   }
 
+  /** The second machine has inherited key groups of the first, which cannot explain steal time. */
+  @Test
+  void drainsEachMachineThatLosesMostOfItsCpuTimeInOneEarlyHandoff() {
+    startCluster(10, 2, Map.of());
+
+    for (int machineIndex = 0; machineIndex < 2; machineIndex++) {
+      getWorker(2 * machineIndex).getProcess().setStealFraction(0.6);
+      getWorker(2 * machineIndex + 1).getProcess().setStealFraction(0.6);
+      new FaultInjector(cluster).degradeMachine(machineIndex, PERMANENT);
+
+      assertThat(driver.waitUntilServing(2 + machineIndex)).isLessThan(Duration.ofSeconds(8));
+      assertThat(listMemberMachines()).doesNotContain(machineIndex);
+      runForSeconds(2);
+    }
+    assertNoRollback();
+  }
+
   @Test
   void drainsAFifthOfTheMachinesThatAreDegradedFromTheStart() {
     createCluster(new ClusterSpec(20, 2, 4, JobShape.ALL_FEATURES, Map.of()));
