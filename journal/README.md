@@ -12,6 +12,7 @@ Each bug of 0.2.0 has a file of its own, which the table omits: `bug-NNN-*.md` b
 | | [fleet](fleet.md) | From 10 to 1,000 workers on separate machines |
 | | [fleet-0.2.0](fleet-0.2.0.md) | Every fleet run of 0.2.0, and what each broke |
 | | [fleet-0.3.0](fleet-0.3.0.md) | Ten losses and two deployments on 200 noisy workers, and today's bottlenecks |
+| | [where-the-time-goes](where-the-time-goes.md) | Each phase of a recovery on 200 workers beside its limit, and the tail that degraded machines cause |
 | | [figures-before-0.2.0](figures-before-0.2.0.md) | Moves and fleet figures of the two builds of 0.1.0 |
 | | [baseline](baseline.md) | The figures with which later changes are compared |
 | | [recovery-time](recovery-time.md) | The phases of a recovery, and each fast path's own gain |
