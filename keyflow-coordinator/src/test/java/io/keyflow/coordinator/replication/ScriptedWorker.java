@@ -64,6 +64,7 @@ final class ScriptedWorker implements ConnectionHandler {
 
   @Nullable String heldStage;
   boolean declinesUploads;
+  boolean hasLargePart;
   boolean hasOutput;
   boolean hasSeededBackups = true;
 
@@ -233,6 +234,15 @@ final class ScriptedWorker implements ConnectionHandler {
         WorkerMessage.newBuilder().setReplicationAcknowledgement(replicated));
     if (trigger.getHandoffEpoch() != 0) {
       report.getHandoffBuilder().setStep(HandoffStep.HANDOFF_STEP_TRANSFERRED);
+    }
+    if (trigger.getLogged() && hasLargePart) {
+      WorkerMessage.Builder progress = WorkerMessage.newBuilder();
+      progress
+          .getCheckpointProgressBuilder()
+          .setAttempt(trigger.getAttempt())
+          .setCheckpointId(trigger.getCheckpointId())
+          .setLargePart(true);
+      sendAfter(alignmentTime, progress);
     }
     if (trigger.hasBaseCheckpointId()) {
       WorkerMessage.Builder answer = WorkerMessage.newBuilder();
