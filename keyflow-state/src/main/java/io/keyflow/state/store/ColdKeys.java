@@ -183,7 +183,7 @@ public final class ColdKeys {
     for (KeyGroup group : directory.listGroups()) {
       StubTable stubs = group.getStubs();
       if (stubs != null && !busyKeyGroups.get(group.getId())) {
-        planner.addKeyGroup(stubs.listSegments());
+        planner.addKeyGroup(stubs);
       }
     }
     return planner.getPlan();

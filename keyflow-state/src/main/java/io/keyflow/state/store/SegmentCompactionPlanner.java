@@ -1,5 +1,6 @@
 package io.keyflow.state.store;
 
+import io.keyflow.state.table.StubTable;
 import io.keyflow.state.cold.SegmentFormat;
 import io.keyflow.state.cold.SegmentUsage;
 import java.util.ArrayList;
@@ -29,19 +30,18 @@ final class SegmentCompactionPlanner {
     this.maxInputBytes = Math.min(maxInputBytes, SegmentFormat.MAX_SEGMENT_BYTES / 2);
   }
 
-  /** Considers one key group, whose segments are listed oldest first. */
-  void addKeyGroup(List<SegmentUsage> segments) {
-    long garbageBytes =
-        segments.stream().mapToLong(SegmentCompactionPlanner::getGarbageBytes).sum();
-    long sizeBytes = segments.stream().mapToLong(SegmentUsage::sizeBytes).sum();
+  void addKeyGroup(StubTable stubs) {
+    long sizeBytes = stubs.getSegmentBytes();
+    long headerBytes = (long) stubs.getSegmentCount() * SegmentFormat.HEADER_BYTES;
+    long garbageBytes = sizeBytes - headerBytes - stubs.getLiveBytes();
     if (garbageBytes > sizeBytes * MAX_GARBAGE_SHARE) {
       if (garbageBytes > planGarbageBytes) {
         planGarbageBytes = garbageBytes;
-        plan = selectEmptiest(segments);
+        plan = selectEmptiest(stubs.listSegments());
       }
-    } else if (planGarbageBytes == 0) {
-      List<SegmentUsage> tier = selectFullestTier(segments);
-      plan = tier.size() >= MERGE_COUNT && tier.size() > plan.size() ? tier : plan;
+    } else if (plan.isEmpty() && stubs.getSegmentCount() >= MERGE_COUNT) {
+      List<SegmentUsage> tier = selectFullestTier(stubs.listSegments());
+      plan = tier.size() >= MERGE_COUNT ? tier : plan;
     }
   }
 
