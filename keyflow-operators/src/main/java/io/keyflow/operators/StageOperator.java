@@ -123,15 +123,22 @@ public final class StageOperator<O> implements KeyedOperator {
   @Override
   public int visitColdKeys(byte[] batch, int start, int end, Predicate<ColdAddress> visitor) {
     int position = start;
-    for (; position < end; position += RecordLayout.getRecordSize(batch, position)) {
-      ColdAddress address =
-          findColdKey(
-              RecordLayout.getKeyGroup(batch, position),
-              batch,
-              position + RecordLayout.HEADER_BYTES,
-              RecordLayout.getKeyLength(batch, position));
-      if (address != null && !visitor.test(address)) {
-        break;
+    while (position < end) {
+      int recordCount = prefetchRootEntries(batch, position, end);
+      for (int index = 0; index < recordCount; index++) {
+        ColdAddress address =
+            store
+                .getColdKeys()
+                .findColdKey(
+                    RecordLayout.getKeyGroup(batch, position),
+                    batch,
+                    position + RecordLayout.HEADER_BYTES,
+                    RecordLayout.getKeyLength(batch, position),
+                    keyHashes[index]);
+        if (address != null && !visitor.test(address)) {
+          return position;
+        }
+        position += RecordLayout.getRecordSize(batch, position);
       }
     }
     return position;
@@ -416,6 +423,21 @@ public final class StageOperator<O> implements KeyedOperator {
     if (mapLookahead != null) {
       mapLookahead.prefetchEntries(batch, start, recordCount, keyHashes);
     }
+    return recordCount;
+  }
+
+  /** Like {@link #prefetchRecords}, for the look-ahead, whose key groups may be missing. */
+  private int prefetchRootEntries(byte[] batch, int start, int end) {
+    ColdKeys coldKeys = store.getColdKeys();
+    int recordCount = 0;
+    for (int position = start; position < end && recordCount < keyHashes.length; ) {
+      int keyLength = RecordLayout.getKeyLength(batch, position);
+      int keyHash = store.computeKeyHash(batch, position + RecordLayout.HEADER_BYTES, keyLength);
+      coldKeys.addPrefetchKey(RecordLayout.getKeyGroup(batch, position), keyHash);
+      keyHashes[recordCount++] = keyHash;
+      position += RecordLayout.getRecordSize(batch, position);
+    }
+    coldKeys.prefetchKeys();
     return recordCount;
   }
 

@@ -15,9 +15,12 @@ import io.keyflow.operators.record.RecordLayout;
 import io.keyflow.operators.record.RecordMetadata;
 import io.keyflow.operators.record.RejectedEvent;
 import io.keyflow.routing.KeyGroups;
+import io.keyflow.state.cold.ColdAddress;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.function.IntSupplier;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /** One operator, as one of four workers would hold it, and a generator of its record batches. */
@@ -108,11 +111,19 @@ final class OperatorDriver implements AutoCloseable {
 
   /** Encodes the next batch: skewed at 100,000 records/s, or in item order at five times that. */
   void generateBatch(boolean isSequential) {
-    nowMillis += isSequential ? 1 : MILLIS_PER_BATCH;
+    if (isSequential) {
+      generateBatch(() -> (int) (sequentialCount++ % itemCount), 1);
+    } else {
+      generateBatch(this::sampleItem, MILLIS_PER_BATCH);
+    }
+  }
+
+  void generateBatch(IntSupplier items, int durationMillis) {
+    nowMillis += durationMillis;
     metadata.set(nowMillis, nowMillis, 0, 0);
     batch.reset();
     for (int index = 0; index < RECORDS_PER_BATCH; index++) {
-      int item = isSequential ? (int) (sequentialCount++ % itemCount) : sampleItem();
+      int item = items.getAsInt();
       int start = batch.reserve(RecordLayout.HEADER_BYTES);
       int keyLength = batch.writeUtf8(workload.getKey(item));
       int payloadStart = batch.getPosition();
@@ -128,6 +139,11 @@ final class OperatorDriver implements AutoCloseable {
           batch.getPosition() - payloadStart,
           metadata);
     }
+  }
+
+  /** Passes on the records that the generated batch needs, while {@code visitor} returns true. */
+  void visitColdKeys(Predicate<ColdAddress> visitor) {
+    operator.visitColdKeys(batch.getArray(), 0, batch.getPosition(), visitor);
   }
 
   /** Runs one duty cycle of a keyed task on the generated batch. */

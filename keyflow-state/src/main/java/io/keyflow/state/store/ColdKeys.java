@@ -14,6 +14,8 @@ import io.keyflow.state.table.Entry;
 import io.keyflow.state.table.EntryChange;
 import io.keyflow.state.table.EntryKey;
 import io.keyflow.state.table.KeyGroup;
+import io.keyflow.state.table.KeyGroupLookup;
+import io.keyflow.state.table.ReadPrefetcher;
 import io.keyflow.state.table.StubTable;
 import io.keyflow.state.table.TableSchema;
 import io.keyflow.state.table.TimerScan;
@@ -47,6 +49,8 @@ public final class ColdKeys {
   private final KeyGroupDirectory directory;
   private final ChangeTracker tracker;
   private final Runnable timerWrites;
+  private final ReadPrefetcher prefetcher = new ReadPrefetcher();
+  private final KeyGroupLookup groupLookup;
   private final EntryKey key;
   private final EntryKey childKey;
   private final ColdRecordDecoder decoder;
@@ -63,6 +67,7 @@ public final class ColdKeys {
     this.tracker = tracker;
     this.timerWrites = timerWrites;
     directory = contents.directory;
+    groupLookup = directory::findGroup;
     key = new EntryKey(schema);
     childKey = new EntryKey(schema);
     decoder = new ColdRecordDecoder(schema);
@@ -72,6 +77,16 @@ public final class ColdKeys {
   /** Returns false only if no key is cold. It takes constant time. */
   public boolean hasColdKeys() {
     return hasColdKeys;
+  }
+
+  /** Announces a key for {@link #findColdKey}. */
+  public void addPrefetchKey(int keyGroup, int keyHash) {
+    prefetcher.addKey(groupLookup, keyGroup, keyHash);
+  }
+
+  /** Loads the announced keys into the cache, overlapping their misses. */
+  public void prefetchKeys() {
+    prefetcher.prefetchKeys();
   }
 
   /**

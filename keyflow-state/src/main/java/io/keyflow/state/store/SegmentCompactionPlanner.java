@@ -1,8 +1,8 @@
 package io.keyflow.state.store;
 
-import io.keyflow.state.table.StubTable;
 import io.keyflow.state.cold.SegmentFormat;
 import io.keyflow.state.cold.SegmentUsage;
+import io.keyflow.state.table.StubTable;
 import java.util.ArrayList;
 import java.util.List;
 
