@@ -37,6 +37,23 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: Some key groups have fewer backups than checkpoint.backup-count. Add machines or memory.
+      - alert: KeyflowDiskFilling
+        expr: max by (job, instance) (keyflow_worker_disk_usage_ratio) >= 0.8
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "Cold keys need {{ $value | humanizePercentage }} of a worker's disk. Free or enlarge it, or add a worker."
+      - alert: KeyflowDiskFull
+        expr: max by (job, instance) (keyflow_worker_disk_usage_ratio) >= 1
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: A worker's disk takes no more cold keys, so input pauses once its memory is full.
+      - alert: KeyflowSegmentsNotCached
+        expr: max by (job, instance) (min_over_time(keyflow_worker_segment_missing_bytes[15m])) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: A worker's disk has lacked cold keys for 15 minutes, so their reads need the checkpoint store.
       - alert: KeyflowZoneLost
         expr: max by (job) (keyflow_cluster_zones >= 0) < max_over_time(max by (job) (keyflow_cluster_zones >= 0)[1d:])
         for: 1m

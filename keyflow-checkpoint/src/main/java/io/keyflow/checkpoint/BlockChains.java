@@ -30,7 +30,11 @@ public final class BlockChains {
       objects.add(removeBlocks(removeOutput(object), supersededByStage));
     }
     objects.removeIf(object -> object.getStagesCount() + object.getOutputsCount() == 0);
-    return entry.toBuilder().clearParent().clearObjects().addAllObjects(objects.reversed()).build();
+    return SegmentSets.addParent(entry.toBuilder(), parent)
+        .clearParent()
+        .clearObjects()
+        .addAllObjects(objects.reversed())
+        .build();
   }
 
   /**

@@ -18,7 +18,8 @@ import java.util.zip.CRC32C;
 
 /**
  * Copies or verifies the state blocks of a checkpoint, without superseded blocks and output. Blocks
- * stay compressed and are checked while they stream, so memory does not depend on their size.
+ * stay compressed and are checked while they stream, so memory does not depend on their size. A
+ * {@link SegmentCopier} does the same for the segments to which they refer.
  *
  * <p>Thread ownership: one thread at a time.
  */

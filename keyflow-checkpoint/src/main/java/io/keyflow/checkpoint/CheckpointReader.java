@@ -10,11 +10,15 @@ import io.keyflow.protocol.manifest.Manifest;
 import io.keyflow.protocol.manifest.SinkOutput;
 import io.keyflow.protocol.manifest.StageBlocks;
 import io.keyflow.routing.KeyGroups;
+import io.keyflow.state.cold.SegmentUsage;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
@@ -37,6 +41,7 @@ public final class CheckpointReader {
   private final CheckpointStore store;
   private final Manifest manifest;
   private final BitSet omittedKeyGroups = new BitSet();
+  private final Set<SegmentSets.Entry> listedSegments = new HashSet<>();
   private final Map<String, CheckpointObjectReader> objectReaders = new ConcurrentHashMap<>();
 
   /** By the names of the object and of the sink. */
@@ -125,6 +130,35 @@ public final class CheckpointReader {
       throws IOException {
     for (ChainLink link : resolveChains(stage, keyGroups)) {
       getObjectReader(link.object).readStateBlocks(stage, link.keyGroups, consumer);
+    }
+  }
+
+  /**
+   * Reads and verifies a segment to which a key group of this checkpoint refers. The reader must
+   * have been opened for all key groups.
+   *
+   * @throws UncheckedIOException if it is unreadable, or if the manifest does not list it
+   */
+  public byte[] readSegment(SegmentUsage segment) {
+    try {
+      checkSegmentListed(segment);
+      return SegmentDirectory.of(manifest).readSegment(store, segment.id(), segment.sizeBytes());
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  /** Throws unless retention keeps {@code segment} for this checkpoint, and savepoints copy it. */
+  public synchronized void checkSegmentListed(SegmentUsage segment)
+      throws CorruptCheckpointException {
+    if (listedSegments.isEmpty()) {
+      listedSegments.addAll(SegmentSets.decode(manifest.getSegments()));
+    }
+    if (!listedSegments.contains(new SegmentSets.Entry(segment.id(), segment.sizeBytes()))) {
+      throw new CorruptCheckpointException(
+          SegmentDirectory.of(manifest).getObjectName(segment.id()),
+          "key group %d refers to it, but the manifest of checkpoint %d does not list it"
+              .formatted(segment.keyGroup(), manifest.getCheckpointId()));
     }
   }
 

@@ -49,9 +49,12 @@ public record SegmentDirectory(String clusterId, long generation) {
         : Optional.empty();
   }
 
+  public String getPrefix() {
+    return getClusterPrefix(clusterId) + String.format(Locale.ROOT, "%012d/", generation);
+  }
+
   public String getObjectName(SegmentId id) {
-    return getClusterPrefix(clusterId)
-        + String.format(Locale.ROOT, "%012d/%s.segment", generation, id);
+    return getPrefix() + id + ".segment";
   }
 
   /** Blocks until it has read and verified a whole segment. */

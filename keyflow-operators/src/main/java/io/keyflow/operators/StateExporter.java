@@ -13,6 +13,7 @@ import io.keyflow.operators.call.FunctionContext;
 import io.keyflow.operators.held.HeldItem;
 import io.keyflow.operators.held.StoredHeldEvent;
 import io.keyflow.state.DetachedKeyGroup;
+import io.keyflow.state.cold.SegmentUsage;
 import io.keyflow.state.store.Elements;
 import io.keyflow.state.store.StoreFactory;
 import io.keyflow.state.store.StoredHeldEntry;
@@ -23,6 +24,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.Function;
 
 /**
  * Renders checkpointed key groups as JSON from a stage's stored schema, without the job's classes.
@@ -50,10 +52,18 @@ public final class StateExporter {
     return stores.createDetachedKeyGroup(keyGroup);
   }
 
-  /** Passes one UTF-8 JSON object, without a line break, for each key, timer and held event. */
-  public void exportKeyGroup(DetachedKeyGroup keyGroup, Consumer<byte[]> consumer) {
+  /**
+   * Passes one UTF-8 JSON object, without a line break, for each key, timer and held event.
+   *
+   * @param segmentReader returns the bytes of each segment of the key group's cold keys
+   */
+  public void exportKeyGroup(
+      DetachedKeyGroup keyGroup,
+      Function<SegmentUsage, byte[]> segmentReader,
+      Consumer<byte[]> consumer) {
     stores.visitContents(
         keyGroup,
+        segmentReader,
         key -> consumer.accept(renderKey(key)),
         timer -> consumer.accept(renderTimer(timer)),
         held -> {

@@ -77,7 +77,8 @@ class StateMigrationTest {
       before.sendEvents("key", 20, "c");
       before.copyCheckpoint(2, migrated);
       try (migrated) {
-        exporter.exportKeyGroup(migrated, line -> lines.add(new String(line, UTF_8)));
+        exporter.exportKeyGroup(
+            migrated, _ -> new byte[0], line -> lines.add(new String(line, UTF_8)));
       }
     }
 

@@ -7,6 +7,7 @@ import io.keyflow.api.connector.CheckpointStore;
 import io.keyflow.checkpoint.CheckpointReader;
 import io.keyflow.checkpoint.ManifestStore;
 import io.keyflow.checkpoint.Savepoints;
+import io.keyflow.checkpoint.SegmentSets;
 import io.keyflow.cli.CommandException;
 import io.keyflow.cli.Progress;
 import io.keyflow.cli.SetOption;
@@ -19,6 +20,7 @@ import io.keyflow.runtime.config.ConfigException;
 import io.keyflow.server.config.ConfigFile;
 import io.keyflow.server.config.KeyflowConfig;
 import io.keyflow.state.CorruptBlockException;
+import io.keyflow.state.cold.CorruptSegmentException;
 import java.io.BufferedOutputStream;
 import java.io.FileDescriptor;
 import java.io.FileOutputStream;
@@ -98,7 +100,11 @@ public final class InspectCommand implements Runnable {
               () -> scanState(new CheckpointReader(store, manifest)));
       (isExportingToStandardOutput() ? System.err : System.out)
           .println(SafeText.escapeControls(describeCheckpoint(manifest, storedBytes)));
-    } catch (IOException | UncheckedIOException | DecodeException | CorruptBlockException e) {
+    } catch (IOException
+        | UncheckedIOException
+        | DecodeException
+        | CorruptSegmentException
+        | CorruptBlockException e) {
       Throwable cause = e instanceof UncheckedIOException ? requireNonNull(e.getCause()) : e;
       throw new CommandException(
           "Cannot inspect %s: %s".formatted(uri, Failures.describeFailure(cause)), e);
@@ -156,6 +162,7 @@ public final class InspectCommand implements Runnable {
         Triggered: %s
         Job:       %s (fingerprint %s)
         State:     %d bytes, stored as %d bytes in %d objects
+        Cold keys: %d bytes in %d segments
 
         %s"""
         .formatted(
@@ -167,6 +174,8 @@ public final class InspectCommand implements Runnable {
             manifest.getStateBytes(),
             storedBytes,
             manifest.getObjectsCount(),
+            SegmentSets.sumSizeBytes(manifest.getSegments()),
+            manifest.getSegments().getNoncesCount(),
             TerminalText.formatTable(rows).stripTrailing());
   }
 }

@@ -3,7 +3,9 @@ package io.keyflow.cli.savepoint;
 import io.keyflow.api.evolution.JobSchema;
 import io.keyflow.api.evolution.StageSchema;
 import io.keyflow.checkpoint.CheckpointReader;
+import io.keyflow.checkpoint.SegmentCopier;
 import io.keyflow.operators.StateExporter;
+import io.keyflow.state.cold.SegmentUsage;
 import io.keyflow.worker.restore.KeyGroupBatches;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -39,11 +41,20 @@ final class StateScanner {
             batches.scanBatch(
                 batch,
                 keyGroup -> {
+                  for (SegmentUsage segment : keyGroup.listSegments()) {
+                    reader.checkSegmentListed(segment);
+                  }
                   if (output != null) {
-                    exporter.exportKeyGroup(keyGroup, line -> writeLine(output, line));
+                    exporter.exportKeyGroup(
+                        keyGroup, reader::readSegment, line -> writeLine(output, line));
                   }
                 });
       }
+    }
+    if (output == null) {
+      new SegmentCopier(
+              reader.getStore(), reader.getManifest(), Thread.ofPlatform().daemon()::start, _ -> {})
+          .verifySegments();
     }
     return storedBytes;
   }

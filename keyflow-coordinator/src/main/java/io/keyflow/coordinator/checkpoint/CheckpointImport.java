@@ -3,6 +3,7 @@ package io.keyflow.coordinator.checkpoint;
 import io.keyflow.api.connector.CheckpointStore;
 import io.keyflow.checkpoint.JobJars;
 import io.keyflow.checkpoint.ManifestStore;
+import io.keyflow.checkpoint.SegmentSets;
 import io.keyflow.coordinator.config.JobDeployment;
 import io.keyflow.coordinator.config.StateContinuation;
 import io.keyflow.coordinator.leader.CommandWriter;
@@ -147,7 +148,8 @@ public final class CheckpointImport {
             .attempt();
     // The store shows the floor before any attempt uses it, in case the log is lost again (C9).
     Manifest manifest =
-        header.toBuilder()
+        SegmentSets.setSegments(header.toBuilder(), imported.getSegments())
+            .setSegmentGeneration(imported.getSegmentGeneration())
             .setAttempt(Math.max(header.getAttempt(), minAttempt))
             .putAllSinkUris(deployment.sinks().getUris())
             .setJob(replaceCode(imported.getJob(), job))

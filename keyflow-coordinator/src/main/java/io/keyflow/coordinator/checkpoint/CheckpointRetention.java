@@ -35,9 +35,12 @@ import java.util.stream.Stream;
  */
 public final class CheckpointRetention implements LeaderComponent {
   /**
-   * 1,000 workers create 100 objects per second, which is more than sequential S3 deletions remove.
+   * 1,000 workers create 100 objects per second, and compactions several times as many segments.
    */
-  private static final int MAX_CONCURRENT_DELETIONS = 8;
+  private static final int MAX_CONCURRENT_DELETIONS = 32;
+
+  private static final int MIN_DELETIONS_PER_CALLER = 32;
+  private static final int MIN_CALLER_COUNT = 8;
 
   private final LeaderContext context;
   private final Supplier<Set<String>> keptObjectNames;
@@ -195,14 +198,23 @@ public final class CheckpointRetention implements LeaderComponent {
     if (endedId > durableId) {
       names.addAll(finder.discardAbortedCheckpoints(metadata.getClusterId(), durableId, endedId));
     }
+    names.addAll(
+        finder.findUnreferencedSegments(metadata.getClusterId(), metadata.getLastCheckpointId()));
     return names;
   }
 
   private void startDeletions(List<String> names) {
     CheckpointStore store = context.getStore();
     Queue<String> remainingNames = new ConcurrentLinkedQueue<>(names);
-    for (BlockingCaller caller : deletionCallers) {
-      caller.startCall(() -> deleteObjects(store, remainingNames), _ -> {});
+    int callerCount =
+        Math.clamp(
+            names.size() / MIN_DELETIONS_PER_CALLER, MIN_CALLER_COUNT, MAX_CONCURRENT_DELETIONS);
+    for (int index = 0; index < deletionCallers.size(); index++) {
+      BlockingCaller caller = deletionCallers.get(index);
+      // Only another call clears a caller's failure.
+      if (index < callerCount || caller.getFailure().isPresent()) {
+        caller.startCall(() -> deleteObjects(store, remainingNames), _ -> {});
+      }
     }
   }
 

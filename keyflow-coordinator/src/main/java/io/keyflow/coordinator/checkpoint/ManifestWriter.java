@@ -4,6 +4,7 @@ import io.keyflow.api.connector.CheckpointStore;
 import io.keyflow.checkpoint.BlockChains;
 import io.keyflow.checkpoint.ManifestStore;
 import io.keyflow.checkpoint.ObjectNames;
+import io.keyflow.checkpoint.SegmentSets;
 import io.keyflow.coordinator.leader.LeaderContext;
 import io.keyflow.coordinator.metadata.MetadataQueries;
 import io.keyflow.coordinator.store.OwnerCheck;
@@ -34,7 +35,7 @@ final class ManifestWriter {
   private final CheckpointStore store;
   private final ManifestStore manifestStore;
 
-  /** The latest manifests with and without a parent that were written here. */
+  /** The latest manifests with and without a parent that were written here, or read first. */
   private volatile @Nullable StoredManifest lastEntry;
 
   private volatile @Nullable StoredManifest lastParent;
@@ -71,6 +72,10 @@ final class ManifestWriter {
                   context.getJobs().getConfiguredJob().fingerprint());
           if (upload.isLogged() && base.getJob().equals(manifest.getJob())) {
             Manifests.appendToLog(manifest, baseName, base, snapshot, newObjects);
+            if (manifest.hasSegments()) {
+              SegmentSets.subtractParent(
+                  manifest, readStoredManifest(manifest.getParent().getName()));
+            }
           } else {
             // A parent could have blocks of a stage that an upgrade has removed.
             Manifests.appendObjects(
@@ -153,6 +158,10 @@ final class ManifestWriter {
         return cached.manifest();
       }
     }
-    return manifestStore.readStoredManifest(name);
+    Manifest manifest = manifestStore.readStoredManifest(name);
+    if (manifest.hasSegments() && !manifest.hasParent() && lastParent == null) {
+      lastParent = new StoredManifest(name, manifest);
+    }
+    return manifest;
   }
 }

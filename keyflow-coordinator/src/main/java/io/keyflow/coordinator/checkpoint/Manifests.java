@@ -4,6 +4,7 @@ import io.keyflow.api.evolution.JobSchema;
 import io.keyflow.checkpoint.BlockChains;
 import io.keyflow.checkpoint.ObjectNames;
 import io.keyflow.checkpoint.OutputRecords;
+import io.keyflow.checkpoint.SegmentSets;
 import io.keyflow.coordinator.metadata.InputPositions;
 import io.keyflow.coordinator.metadata.MetadataQueries;
 import io.keyflow.coordinator.metadata.OutputQueries;
@@ -137,7 +138,8 @@ final class Manifests {
                     || header.getJob().hasCode()
                     || header.getJob().getFingerprint().equals(leaderFingerprint));
     sinkUris.putAll(header.getSinkUrisMap());
-    return header.toBuilder()
+    return mergeSegments(header.toBuilder(), acknowledgements)
+        .setSegmentGeneration(base.getSegmentGeneration())
         .putAllSinkUris(sinkUris)
         .setInput(
             InputPositions.mergePositions(
@@ -150,6 +152,19 @@ final class Manifests {
                 + acknowledgements.stream()
                     .mapToLong(CheckpointAcknowledgement::getRejectedRecordCount)
                     .sum());
+  }
+
+  private static Manifest.Builder mergeSegments(
+      Manifest.Builder manifest, List<CheckpointAcknowledgement> acknowledgements) {
+    acknowledgements.stream()
+        .filter(CheckpointAcknowledgement::hasMinPendingSegmentCheckpointId)
+        .mapToLong(CheckpointAcknowledgement::getMinPendingSegmentCheckpointId)
+        .min()
+        .ifPresent(manifest::setMinPendingSegmentCheckpointId);
+    return SegmentSets.setSegments(
+        manifest,
+        SegmentSets.mergeSets(
+            acknowledgements.stream().map(CheckpointAcknowledgement::getSegments).toList()));
   }
 
   static String getName(Manifest manifest) {
@@ -174,6 +189,7 @@ final class Manifests {
                 .setCheckpointId(manifest.getCheckpointId())
                 .setAttempt(manifest.getAttempt())
                 .setManifestName(manifestName)
+                .setSegmentGeneration(manifest.getSegmentGeneration())
                 .setTriggerTimeMillis(manifest.getTriggerTimeMillis())
                 .setDurationMillis(durationMillis)
                 .setSizeBytes(ownObjects.stream().mapToLong(CheckpointObject::getSizeBytes).sum())

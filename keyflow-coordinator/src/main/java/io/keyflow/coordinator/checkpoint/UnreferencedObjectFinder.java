@@ -1,8 +1,11 @@
 package io.keyflow.coordinator.checkpoint;
 
+import static java.util.Objects.requireNonNull;
+
 import io.keyflow.api.connector.CheckpointStore;
 import io.keyflow.checkpoint.ManifestStore;
 import io.keyflow.checkpoint.ObjectNames;
+import io.keyflow.checkpoint.UnreferencedSegmentFinder;
 import io.keyflow.protocol.manifest.Manifest;
 import io.keyflow.protocol.metadata.CompletedCheckpoint;
 import java.io.IOException;
@@ -13,6 +16,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.stream.Stream;
 
 /**
@@ -24,15 +28,21 @@ final class UnreferencedObjectFinder {
   /** The page size of Amazon S3's listings. */
   private static final int OBJECTS_PER_REQUEST = 1000;
 
-  private record References(List<String> objectNames, Optional<String> parentName) {}
+  private record References(
+      long checkpointId,
+      long minPendingSegmentCheckpointId,
+      List<String> objectNames,
+      Optional<String> parentName) {}
 
   private final CheckpointStore store;
+  private final UnreferencedSegmentFinder segmentFinder;
   private final Map<String, References> referencesByManifest = new HashMap<>();
   private Set<String> previouslyReferenced = Set.of();
   private int remainingCallCountWithoutListing;
 
   UnreferencedObjectFinder(CheckpointStore store) {
     this.store = store;
+    segmentFinder = new UnreferencedSegmentFinder(store);
   }
 
   /**
@@ -65,6 +75,27 @@ final class UnreferencedObjectFinder {
             })
         .sorted()
         .toList();
+  }
+
+  /**
+   * Returns the segments that neither the checkpoints of the preceding {@link
+   * #findUnreferencedObjects} nor any later state can refer to.
+   *
+   * @param lastAllocatedId the highest checkpoint ID in the log, since the previous call ended
+   */
+  List<String> findUnreferencedSegments(String clusterId, long lastAllocatedId) throws IOException {
+    var manifests = new TreeMap<Long, References>();
+    referencesByManifest
+        .values()
+        .forEach(manifest -> manifests.put(manifest.checkpointId(), manifest));
+    return manifests.isEmpty()
+        ? List.of()
+        : segmentFinder.findUnreferencedSegments(
+            new UnreferencedSegmentFinder.Retained(
+                clusterId,
+                manifests.navigableKeySet(),
+                requireNonNull(manifests.lastEntry()).getValue().minPendingSegmentCheckpointId(),
+                lastAllocatedId));
   }
 
   /**
@@ -119,9 +150,14 @@ final class UnreferencedObjectFinder {
     References references = referencesByManifest.get(manifestName);
     if (references == null) {
       Manifest manifest = new ManifestStore(store).readStoredManifest(manifestName);
+      segmentFinder.addManifest(manifest);
       // Consecutive manifests share most names, and a sink outage retains many of them.
       references =
           new References(
+              manifest.getCheckpointId(),
+              manifest.hasMinPendingSegmentCheckpointId()
+                  ? manifest.getMinPendingSegmentCheckpointId()
+                  : Long.MAX_VALUE,
               manifest.getObjectsList().stream().map(object -> object.getName().intern()).toList(),
               Optional.of(manifest.getParent().getName()).filter(_ -> manifest.hasParent()));
       referencesByManifest.put(manifestName, references);

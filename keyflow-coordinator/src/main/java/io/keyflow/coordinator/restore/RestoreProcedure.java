@@ -12,6 +12,8 @@ import io.keyflow.checkpoint.ManifestStore;
 import io.keyflow.checkpoint.ObjectNames;
 import io.keyflow.checkpoint.OutputRecords;
 import io.keyflow.checkpoint.Savepoints;
+import io.keyflow.checkpoint.SegmentCopier;
+import io.keyflow.checkpoint.SegmentDirectory;
 import io.keyflow.coordinator.attempt.MissingSink;
 import io.keyflow.coordinator.config.JobDeployment;
 import io.keyflow.coordinator.config.LoadedJobs;
@@ -43,6 +45,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.function.IntFunction;
 
 /**
  * Replaces the job's state with a savepoint, a checkpoint or nothing, by executing a {@link
@@ -291,6 +294,14 @@ public final class RestoreProcedure {
       InputPlan input = checkInput(isLatestCheckpoint() ? readLatestManifest() : manifest);
       progress.startPhase("verifying state");
       new CheckpointCopier(source, manifest, progress::addBytes).verifyObjects();
+      // The copy verifies them too, and without checkpoints its failure stops no job.
+      boolean isCopyCheckSufficient =
+          plan.getOrigin() == RestorePlan.Origin.SAVEPOINT
+              && !plan.hasCheckpoints()
+              && plan.predecessorId().isEmpty();
+      if (!isLatestCheckpoint() && !isCopyCheckSufficient) {
+        createSegmentCopier(source, manifest).verifySegments();
+      }
       return importState(source, input).withStateChanges(changes);
     }
 
@@ -349,18 +360,37 @@ public final class RestoreProcedure {
       StateImport.StateSupplier supplier;
       if (plan.copiesObjects()) {
         progress.startPhase("copying state");
-        var copier = new CheckpointCopier(source, input.getManifest(), progress::addBytes);
         supplier =
-            names ->
+            (names, directory) ->
                 input.withRepair(
-                    input.repair().withManifest(copier.copyObjects(deployment.store(), names)));
+                    input
+                        .repair()
+                        .withManifest(copyState(source, input.getManifest(), names, directory)));
       } else {
-        supplier = _ -> isLatestCheckpoint() ? checkInput(readLatestManifest()) : input;
+        supplier = (_, _) -> isLatestCheckpoint() ? checkInput(readLatestManifest()) : input;
       }
       String clusterId = operations.getMetadata().getClusterId();
       return new StateImport(context, plan, source, supplier)
           .importCheckpoint(
               plan.computeMinCheckpointId(input.getManifest(), clusterId, getWallMillis()));
+    }
+
+    private Manifest copyState(
+        CheckpointStore source,
+        Manifest manifest,
+        IntFunction<String> objectNames,
+        SegmentDirectory directory)
+        throws IOException {
+      createSegmentCopier(source, manifest).importSegments(deployment.store(), directory);
+      return new CheckpointCopier(source, manifest, progress::addBytes)
+          .copyObjects(deployment.store(), objectNames).toBuilder()
+              .setSegmentGeneration(directory.generation())
+              .build();
+    }
+
+    private SegmentCopier createSegmentCopier(CheckpointStore source, Manifest manifest) {
+      return new SegmentCopier(
+          source, manifest, context.environment().getBlockingExecutor(), progress::addBytes);
     }
 
     /** After a refused upgrade, the log still shows the last attempt, whose workers have ended. */

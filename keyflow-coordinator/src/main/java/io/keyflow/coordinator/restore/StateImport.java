@@ -6,6 +6,7 @@ import io.keyflow.api.evolution.Removals;
 import io.keyflow.checkpoint.CheckpointReader;
 import io.keyflow.checkpoint.ObjectNames;
 import io.keyflow.checkpoint.OutputRecords;
+import io.keyflow.checkpoint.SegmentDirectory;
 import io.keyflow.coordinator.config.JobDeployment;
 import io.keyflow.coordinator.metadata.MetadataQueries;
 import io.keyflow.coordinator.metadata.OutputQueries;
@@ -46,7 +47,8 @@ final class StateImport implements CheckpointImporter {
   /** Supplies the restored state, with its objects in this cluster's store. */
   @FunctionalInterface
   interface StateSupplier {
-    InputPlan supplyState(IntFunction<String> objectNames) throws IOException;
+    InputPlan supplyState(IntFunction<String> objectNames, SegmentDirectory segmentDirectory)
+        throws IOException;
   }
 
   private final RestoreContext context;
@@ -120,7 +122,8 @@ final class StateImport implements CheckpointImporter {
       throws IOException {
     IntFunction<String> objectNames =
         index -> ObjectNames.getObjectName(clusterId, checkpointId, attempt, index);
-    InputPlan input = supplier.supplyState(objectNames);
+    InputPlan input =
+        supplier.supplyState(objectNames, new SegmentDirectory(clusterId, checkpointId));
     ImportPlan plan = planImport(input, clusterId, checkpointId);
     Manifest continued = plan.getContinuedCheckpoint();
     Manifest.Builder manifest = input.getManifest().toBuilder();

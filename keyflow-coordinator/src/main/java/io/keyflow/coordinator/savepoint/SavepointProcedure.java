@@ -4,6 +4,8 @@ import io.keyflow.api.connector.CheckpointStore;
 import io.keyflow.checkpoint.CheckpointCopier;
 import io.keyflow.checkpoint.ManifestStore;
 import io.keyflow.checkpoint.Savepoints;
+import io.keyflow.checkpoint.SegmentCopier;
+import io.keyflow.checkpoint.SegmentSets;
 import io.keyflow.coordinator.metadata.MetadataQueries;
 import io.keyflow.coordinator.operation.CoordinatorOperations;
 import io.keyflow.coordinator.operation.OperationProgress;
@@ -70,6 +72,7 @@ public final class SavepointProcedure {
         Manifest copy =
             new CheckpointCopier(store, original, progress::addBytes)
                 .copyObjects(target, index -> Savepoints.getObjectName(original, index));
+        createSegmentCopier(original, progress).copySegments(target);
         progress.startPhase("publishing output");
         waitUntilPublished(copy.getCheckpointId());
         progress.startPhase("copying rejected records");
@@ -91,6 +94,7 @@ public final class SavepointProcedure {
                 Map.of("checkpoint_id", copy.getCheckpointId(), "uri", request.uri()));
         long sizeBytes =
             records.getSizeBytes()
+                + SegmentSets.sumSizeBytes(copy.getSegments())
                 + copy.getObjectsList().stream().mapToLong(CheckpointObject::getSizeBytes).sum();
         return new Result(request.uri(), copy.getCheckpointId(), sizeBytes, request.stop());
       }
@@ -104,7 +108,13 @@ public final class SavepointProcedure {
     try (PinnedCheckpoint pin = operations.pinCheckpoint(durableId).join()) {
       Manifest manifest = new ManifestStore(store).readManifest(pin.checkpoint().getManifestName());
       new CheckpointCopier(store, manifest, progress::addBytes).verifyObjects();
+      createSegmentCopier(manifest, progress).verifySegments();
     }
+  }
+
+  private SegmentCopier createSegmentCopier(Manifest manifest, OperationProgress progress) {
+    return new SegmentCopier(
+        store, manifest, environment.getBlockingExecutor(), progress::addBytes);
   }
 
   private PinnedCheckpoint takeCheckpoint(boolean stop) throws IOException, InterruptedException {

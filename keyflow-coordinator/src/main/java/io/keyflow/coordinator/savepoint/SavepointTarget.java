@@ -14,7 +14,8 @@ public record SavepointTarget(
     CheckpointStore clusterStore, Function<String, CheckpointStore> storeFactory) {
   /** The directories of a checkpoint store whose content a cluster interprets or deletes. */
   private static final Set<String> RESERVED_DIRECTORIES =
-      Set.of("checkpoints", "owners", "probes", "rejected", "replays", ".uploads");
+      Set.of(
+          "checkpoints", "segments", "jobs", "owners", "probes", "rejected", "replays", ".uploads");
 
   public void checkTarget(CheckpointStore target, String uri) throws IOException {
     List<String> segments = List.of(resolveLocation(target).split("/", -1));

@@ -13,6 +13,7 @@ import io.keyflow.runtime.transport.Transport;
 import io.keyflow.state.CopyLoader;
 import io.keyflow.state.DetachedKeyGroup;
 import io.keyflow.state.cold.SegmentId;
+import io.keyflow.state.cold.SegmentUsage;
 import io.keyflow.worker.memory.BackupMemory;
 import io.keyflow.worker.segment.SegmentService;
 import io.keyflow.worker.task.BackupFeed;
@@ -31,6 +32,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class BackupService implements Backups {
   private static final Duration MEMORY_CHECK_INTERVAL = Duration.ofMillis(200);
+  private static final int CHECKS_PER_SEGMENT_REPORT = 5;
 
   private record Completion(AttemptId attempt, CheckpointId completedId, CheckpointId durableId) {
     static final Completion NONE =
@@ -57,6 +59,9 @@ public final class BackupService implements Backups {
   /** Confined to the control thread. */
   private CheckpointId releasedCheckpointId = CheckpointId.MAX;
 
+  /** Confined to the transfer thread. */
+  private long checkCount;
+
   /** Listens for owners on {@code port}. */
   public BackupService(
       NodeEnvironment environment,
@@ -77,7 +82,7 @@ public final class BackupService implements Backups {
     segments.setAnnouncer(this::announceSegment);
     acceptor = new OwnerAcceptor(incarnation, holder, logParts, announcements);
     transport.listen(port, acceptor::acceptConnection);
-    scheduler.scheduleRepeatedly(MEMORY_CHECK_INTERVAL, holder::checkMemory);
+    scheduler.scheduleRepeatedly(MEMORY_CHECK_INTERVAL, () -> checkCopies(segments));
   }
 
   /** Starts this worker's part of {@code moves}. The previous handoff's streams must be closed. */
@@ -256,6 +261,15 @@ public final class BackupService implements Backups {
           loaders.forEach(loader -> loader.releaseDeltasUpTo(checkpointId));
           holder.setLogEnabled(isLogEnabled);
         });
+  }
+
+  private void checkCopies(SegmentService segments) {
+    holder.checkMemory();
+    if (++checkCount % CHECKS_PER_SEGMENT_REPORT == 0) {
+      List<SegmentUsage> held = holder.listSegments();
+      acceptor.collectHandoffSegments(held);
+      segments.setHeldSegments(held);
+    }
   }
 
   private void announceSegment(SegmentId id, int keyGroup, int sizeBytes, Runnable listener) {

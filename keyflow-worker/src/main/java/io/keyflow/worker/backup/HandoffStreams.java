@@ -14,6 +14,7 @@ import io.keyflow.runtime.Scheduler;
 import io.keyflow.runtime.transport.Connection;
 import io.keyflow.runtime.transport.ConnectionHandler;
 import io.keyflow.state.CopyLoader;
+import io.keyflow.state.cold.SegmentUsage;
 import java.time.Duration;
 import java.util.BitSet;
 import java.util.HashSet;
@@ -123,6 +124,10 @@ public final class HandoffStreams {
 
   OwnershipEpoch getEpoch() {
     return epoch;
+  }
+
+  void collectSegments(List<SegmentUsage> segments) {
+    incomingBySender.values().forEach(move -> move.collectSegments(segments));
   }
 
   void startMoves(long incarnation, List<Move> moves, List<CopyLoader> loaders) {

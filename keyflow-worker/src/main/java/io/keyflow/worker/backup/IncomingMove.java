@@ -7,6 +7,7 @@ import io.keyflow.protocol.id.CheckpointId;
 import io.keyflow.runtime.transport.Connection;
 import io.keyflow.runtime.transport.ConnectionHandler;
 import io.keyflow.state.CopyLoader;
+import io.keyflow.state.cold.SegmentUsage;
 import java.io.IOException;
 import java.util.BitSet;
 import java.util.List;
@@ -88,6 +89,10 @@ final class IncomingMove {
                   : "it has sent nothing for %d ms")
               .formatted(HandoffStreams.KEEPALIVE_INTERVAL.toMillis() * MAX_SILENT_CHECK_COUNT));
     }
+  }
+
+  void collectSegments(List<SegmentUsage> segments) {
+    copies.collectSegments(segments);
   }
 
   void close() {

@@ -6,6 +6,7 @@ import io.keyflow.protocol.backup.BlocksHeader;
 import io.keyflow.routing.KeyGroups;
 import io.keyflow.state.CopyLoader;
 import io.keyflow.state.DetachedKeyGroup;
+import io.keyflow.state.cold.SegmentUsage;
 import java.io.InputStream;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -130,6 +131,13 @@ final class KeyGroupCopies {
         .flatMap(stage -> stage.keyGroups.stream().mapToObj(stage::getCopy))
         .mapToLong(DetachedKeyGroup::getSizeBytes)
         .sum();
+  }
+
+  void collectSegments(List<SegmentUsage> segments) {
+    for (Stage stage : stages) {
+      stage.keyGroups.stream()
+          .forEach(keyGroup -> segments.addAll(stage.getCopy(keyGroup).listSegments()));
+    }
   }
 
   boolean containsAll(List<BitSet> keyGroups) {

@@ -3,6 +3,7 @@ package io.keyflow.worker.backup;
 import io.keyflow.protocol.backup.BackupRequest;
 import io.keyflow.runtime.transport.Connection;
 import io.keyflow.runtime.transport.ConnectionHandler;
+import io.keyflow.state.cold.SegmentUsage;
 import io.netty.buffer.ByteBuf;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -39,6 +40,13 @@ final class OwnerAcceptor {
 
   ConnectionHandler acceptConnection(Connection connection) {
     return new InboundConnection(connection);
+  }
+
+  /** Adds the segments of the key groups that this worker is about to own. */
+  void collectHandoffSegments(List<SegmentUsage> segments) {
+    if (handoff != null) {
+      handoff.collectSegments(segments);
+    }
   }
 
   void setHandoff(HandoffStreams streams) {

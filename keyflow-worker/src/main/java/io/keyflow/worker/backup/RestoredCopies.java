@@ -3,6 +3,7 @@ package io.keyflow.worker.backup;
 import static java.util.Objects.requireNonNull;
 
 import io.keyflow.protocol.id.CheckpointId;
+import io.keyflow.state.cold.SegmentUsage;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
@@ -83,6 +84,11 @@ final class RestoredCopies {
         restoreSession(session);
       }
     }
+  }
+
+  void collectSegments(List<SegmentUsage> segments) {
+    copies.collectSegments(segments);
+    sessions.forEach(session -> session.getCopies().collectSegments(segments));
   }
 
   void returnCopies(PromotedCopies unused) {

@@ -12,6 +12,7 @@ import io.keyflow.protocol.manifest.InputPosition;
 import io.keyflow.protocol.manifest.StageWatermark;
 import io.keyflow.runtime.Clock;
 import io.keyflow.state.StateSnapshot;
+import io.keyflow.state.cold.SegmentUsage;
 import io.keyflow.worker.shuffle.Barrier;
 import io.keyflow.worker.task.OutputBlock;
 import io.keyflow.worker.task.OutputQuota;
@@ -182,6 +183,7 @@ final class SnapshotCollector {
     Map<Integer, List<StateSnapshot>> statesByStage = new TreeMap<>();
     Map<Integer, List<StateSnapshot>> loggedStatesByStage = new TreeMap<>();
     Map<Integer, StageWatermark> clocksByStage = new TreeMap<>();
+    List<SegmentUsage> segments = new ArrayList<>();
     long snapshotNanos = 0;
     for (TaskSnapshot snapshot : pendingSnapshots) {
       switch (snapshot) {
@@ -197,6 +199,7 @@ final class SnapshotCollector {
               .add(stage.loggedState());
           clocksByStage.merge(
               stage.stageIndex(), stage.clocks(), SnapshotCollector::selectLaterClocks);
+          segments.addAll(stage.segments());
           snapshotNanos = Math.max(snapshotNanos, stage.durationNanos());
         }
       }
@@ -212,6 +215,7 @@ final class SnapshotCollector {
         List.copyOf(loggedStatesByStage.values()),
         input.addAllWatermarks(clocksByStage.values()).build(),
         streamOutputUpTo(barrier.checkpointId()).toList(),
+        segments,
         clock.getElapsedNanos() - pendingSinceNanos,
         snapshotNanos);
   }

@@ -5,6 +5,7 @@ import io.keyflow.protocol.id.CheckpointId;
 import io.keyflow.protocol.manifest.InputPosition;
 import io.keyflow.state.SnapshotBlock;
 import io.keyflow.state.StateSnapshot;
+import io.keyflow.state.cold.SegmentUsage;
 import io.keyflow.worker.shuffle.SavePlan;
 import io.keyflow.worker.task.OutputBlock;
 import io.keyflow.worker.task.TaggedOutput;
@@ -20,6 +21,7 @@ import java.util.List;
  * @param input the positions of this worker's splits, and its stage clocks
  * @param outputs the sink records and rejected records that no durable checkpoint contains, in the
  *     order in which they must be published
+ * @param segments at a saved barrier, those of all keyed tasks
  * @param alignmentNanos from this worker's first sight of the checkpoint to its last task's barrier
  * @param snapshotNanos the longest time for which the snapshot stopped a task
  */
@@ -33,6 +35,7 @@ public record WorkerSnapshot(
     List<List<StateSnapshot>> loggedStages,
     InputPosition input,
     List<TaggedOutput> outputs,
+    List<SegmentUsage> segments,
     long alignmentNanos,
     long snapshotNanos)
     implements AutoCloseable {
@@ -85,6 +88,7 @@ public record WorkerSnapshot(
         newLoggedStages,
         newInput,
         newOutputs,
+        segments,
         alignmentNanos,
         snapshotNanos);
   }

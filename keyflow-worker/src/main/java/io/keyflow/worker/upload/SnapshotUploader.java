@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import io.keyflow.api.connector.CheckpointStore;
 import io.keyflow.checkpoint.ObjectNames;
 import io.keyflow.checkpoint.ObjectPart;
+import io.keyflow.checkpoint.SegmentSets;
 import io.keyflow.protocol.backup.LogPart;
 import io.keyflow.protocol.control.CheckpointAcknowledgement;
 import io.keyflow.protocol.control.CheckpointDecline;
@@ -311,6 +312,11 @@ public final class SnapshotUploader {
             .setSnapshotMicros(NANOSECONDS.toMicros(snapshot.snapshotNanos()))
             .setUploadMicros(NANOSECONDS.toMicros(uploadNanos));
     object.ifPresent(acknowledgement::setObject);
+    if (!isCompaction && !snapshot.segments().isEmpty()) {
+      acknowledgement.setSegments(SegmentSets.encodeReferenced(snapshot.segments()));
+      SegmentSets.findMinPendingCheckpointId(snapshot.segments())
+          .ifPresent(acknowledgement::setMinPendingSegmentCheckpointId);
+    }
     long sizeBytes = acknowledgement.getObject().getSizeBytes();
     uploadTimer.record(uploadNanos, NANOSECONDS);
     uploadedBytes.increment((double) sizeBytes);

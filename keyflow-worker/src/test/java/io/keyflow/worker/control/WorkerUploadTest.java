@@ -180,6 +180,7 @@ class WorkerUploadTest {
                 List.of(
                     new TaggedOutput(
                         new CheckpointId(checkpointId), OutputRecords.REJECTED_SINK, rejected)),
+                List.of(),
                 0,
                 0));
   }

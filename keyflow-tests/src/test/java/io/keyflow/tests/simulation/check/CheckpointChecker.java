@@ -5,6 +5,8 @@ import static java.util.stream.Collectors.toCollection;
 import io.keyflow.api.connector.CheckpointStore;
 import io.keyflow.checkpoint.ManifestStore;
 import io.keyflow.checkpoint.Savepoints;
+import io.keyflow.checkpoint.SegmentDirectory;
+import io.keyflow.checkpoint.SegmentSets;
 import io.keyflow.coordinator.metadata.MetadataQueries;
 import io.keyflow.protocol.control.WorkerAssignment;
 import io.keyflow.protocol.control.WorkerDescriptor;
@@ -304,6 +306,9 @@ public final class CheckpointChecker {
   private Set<String> listObjectNames(String manifestName, CheckpointContentChecker.Result result) {
     Set<String> names = new HashSet<>(Set.of(manifestName));
     result.manifest().getObjectsList().forEach(object -> names.add(object.getName()));
+    SegmentDirectory directory = SegmentDirectory.of(result.manifest());
+    SegmentSets.decode(result.manifest().getSegments())
+        .forEach(segment -> names.add(directory.getObjectName(segment.id())));
     try {
       Manifest stored = new ManifestStore(contentChecker.store()).readStoredManifest(manifestName);
       names.add(stored.getParent().getName());

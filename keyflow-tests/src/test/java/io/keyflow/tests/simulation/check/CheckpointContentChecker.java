@@ -173,7 +173,8 @@ record CheckpointContentChecker(
                   .computeIfAbsent(entry.keyGroup(), exporter::createDetachedKeyGroup)
                   .applyBlock(checkpointId, content, entry.rawSizeBytes()));
       for (DetachedKeyGroup keyGroup : keyGroups.values()) {
-        exporter.exportKeyGroup(keyGroup, line -> entries.add(JsonMapper.shared().readTree(line)));
+        exporter.exportKeyGroup(
+            keyGroup, reader::readSegment, line -> entries.add(JsonMapper.shared().readTree(line)));
       }
     } finally {
       keyGroups.values().forEach(DetachedKeyGroup::close);

@@ -4,6 +4,8 @@ import io.keyflow.checkpoint.CheckpointCopier;
 import io.keyflow.checkpoint.ManifestStore;
 import io.keyflow.checkpoint.ObjectNames;
 import io.keyflow.checkpoint.Savepoints;
+import io.keyflow.checkpoint.SegmentCopier;
+import io.keyflow.checkpoint.SegmentDirectory;
 import io.keyflow.coordinator.metadata.MetadataQueries;
 import io.keyflow.coordinator.operation.PinnedCheckpoint;
 import io.keyflow.protocol.manifest.Manifest;
@@ -61,7 +63,12 @@ public final class SimulatedSavepoint {
                 throw new IOException(
                     "Checkpoint %d is no longer the latest".formatted(manifest.getCheckpointId()));
               }
-              return new CheckpointCopier(location, manifest, _ -> {})
+              new SegmentCopier(location, manifest, Runnable::run, _ -> {})
+                  .importSegments(leader.getStore(), new SegmentDirectory(clusterId, checkpointId));
+              return new CheckpointCopier(
+                      location,
+                      manifest.toBuilder().setSegmentGeneration(checkpointId).build(),
+                      _ -> {})
                   .copyObjects(
                       leader.getStore(),
                       index -> ObjectNames.getObjectName(clusterId, checkpointId, attempt, index));
@@ -76,6 +83,7 @@ public final class SimulatedSavepoint {
       Manifest copy =
           new CheckpointCopier(store, original, _ -> {})
               .copyObjects(location, index -> Savepoints.getObjectName(original, index));
+      new SegmentCopier(store, original, Runnable::run, _ -> {}).copySegments(location);
       new ManifestStore(location).writeManifest(Savepoints.MANIFEST_NAME, copy);
       cluster.getCheckpointChecker().checkSavepoint(location, copy.getCheckpointId());
       result.complete(copy);
