@@ -1,5 +1,6 @@
 package io.keyflow.state.store;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.keyflow.api.codec.ByteReader;
@@ -7,7 +8,12 @@ import io.keyflow.api.codec.Codecs;
 import io.keyflow.api.evolution.SortKeyFormat;
 import io.keyflow.state.StateLayout;
 import io.keyflow.state.memory.Allocator;
+import io.keyflow.state.table.Entry;
+import io.keyflow.state.table.EntryKey;
+import io.keyflow.state.table.KeyGroup;
+import io.keyflow.state.table.SortedScan;
 import io.keyflow.state.table.StoredRange;
+import io.keyflow.state.table.TableSchema;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -18,6 +24,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -43,7 +50,7 @@ class SortedMapTest {
 
   @ParameterizedTest
   @ValueSource(ints = {6, 14, 80, 3_000, 40_000})
-  void equalsTreeMapThroughWritesRollbacksAndRestores(int keyCount) {
+  void equalsTreeMapThroughWritesOffloadsRollbacksAndRestores(int keyCount) {
     var random = new Random(keyCount);
     NavigableMap<String, String> model = new TreeMap<>();
     NavigableMap<String, String> checkpointed = new TreeMap<>();
@@ -65,6 +72,7 @@ class SortedMapTest {
           test.recoverState();
           model = new TreeMap<>(checkpointed);
         }
+        case 6, 7 -> test.offloadAllKeys();
         case 4 -> test.finishMaintenance(0);
         case 5 ->
             writeRandomly(
@@ -87,20 +95,30 @@ class SortedMapTest {
 
   @Test
   void keepsOrderWhenMemoryIsRelocated() {
+    fillMap(5_000);
+    test.runCheckpoint();
     int blockerBytes = 1 << 20;
     long[] blockers =
-        IntStream.range(0, 64)
+        IntStream.range(0, 16)
             .mapToLong(_ -> Allocator.INSTANCE.allocateChunk(blockerBytes))
             .toArray();
-    fillMap(5_000);
+    var restored = (RestoredKeyGroup) test.factory.createDetachedKeyGroup(0);
+    TestStore.applyBlocks(restored, test.getCompletedBlocks());
+    test.store.close();
     for (long blocker : blockers) {
       Allocator.INSTANCE.freeChunk(blocker, blockerBytes);
     }
-    test.runCheckpoint();
-    for (int second = 0; second < 120; second++) {
-      test.finishMaintenance(second * 1000L);
-    }
+    KeyGroup group = restored.getGroup();
+    long relocationLimit = LongStream.of(blockers).max().orElseThrow() & -(2L << 20);
+    long movedBytes;
+    do {
+      movedBytes = group.relocateMemory(relocationLimit);
+    } while (movedBytes > 0);
 
+    assertThat(listLeaves(group)).isNotEmpty().allMatch(leaf -> leaf < relocationLimit);
+    test.store = new KeyedStore(test.factory, Long.MAX_VALUE, StateLimits.DEFAULT);
+    test.store.rollBack(1, 1);
+    test.store.adoptKeyGroup(restored);
     test.updateKey(KEY, key -> removeEntry(key, formatKey(0)));
 
     assertThat(readKeys(test.beginTransaction(KEY), StoredRange.ofAllKeys(false, 5_000)))
@@ -166,6 +184,43 @@ class SortedMapTest {
     assertThat(keys).containsExactly(formatKey(1), formatKey(2));
   }
 
+  @Test
+  void readsOneVersionWhileValuesChangeInPlace() {
+    int size = 300;
+    fillMap(size);
+    var isReading = new AtomicBoolean(true);
+    var writer =
+        CompletableFuture.runAsync(
+            () -> {
+              for (int count = 0; isReading.get(); count++) {
+                String digit = String.valueOf(count % 10);
+                test.updateKey(
+                    KEY,
+                    key -> {
+                      putEntry(key, formatKey(0), digit);
+                      putEntry(key, formatKey(size - 1), digit);
+                    });
+              }
+            });
+    KeyReader reader = test.store.createReader();
+    try {
+      for (int index = 0; index < 3_000; index++) {
+        test.readKey(
+            reader,
+            KEY,
+            () -> {
+              List<String> strings =
+                  TestStore.decodeStrings(
+                      reader.readSortedEntries(SORTED, StoredRange.ofAllKeys(false, size)));
+              assertThat(strings.getLast()).isEqualTo(strings.get(1));
+            });
+      }
+    } finally {
+      isReading.set(false);
+      writer.join();
+    }
+  }
+
   /**
    * Each write moves a window of consecutive keys by one, and rewrites two values in it so that
    * their sum stays the same.
@@ -201,6 +256,17 @@ class SortedMapTest {
       writer.join();
     }
     assertThat(foundCount).isPositive();
+  }
+
+  private static List<Long> listLeaves(KeyGroup group) {
+    TableSchema schema = group.getSchema();
+    var key = new EntryKey(schema);
+    key.wrapBytes(Entry.ROOT, KEY.getBytes(UTF_8), 0, KEY.length());
+    var range = StoredRange.ofAllKeys(false, Integer.MAX_VALUE);
+    return new SortedScan(schema, () -> {})
+        .findRuns(schema.getMapField(SORTED), group.findEntry(key), range).stream()
+            .map(SortedScan.Run::leaf)
+            .toList();
   }
 
   private void moveWindow(int first, int size, Random random) {
