@@ -48,6 +48,7 @@ Each bug of 0.2.0 has a file of its own, which the table omits: `bug-NNN-*.md` b
 | | [exchange-rounds](exchange-rounds.md) | Pipelined hops, and tasks on the exchange thread |
 | | [credit-in-bursts](credit-in-bursts.md) | Credit for a burst of slow records |
 | | [held-events](held-events.md) | Failing events, calls that never return, and the key group limit |
+| | [sorted-maps](sorted-maps.md) | A derived B+ tree, order-preserving keys, and pages that are copied outside the read section |
 | | [keyed-state](keyed-state.md) | The off-heap store: time per event, readers and memory |
 | | [keyed-write-path](keyed-write-path.md) | Fewer instructions per event, compaction, and packing resident memory |
 | | [other-workloads](other-workloads.md) | Counters, large maps, timers, uneven traffic, churn and `keyflow produce` |
