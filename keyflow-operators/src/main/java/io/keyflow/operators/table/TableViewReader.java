@@ -2,6 +2,7 @@ package io.keyflow.operators.table;
 
 import io.keyflow.api.ReferenceTable;
 import io.keyflow.operators.view.ViewReader;
+import io.keyflow.state.UnsavedChange;
 import io.keyflow.state.cold.ColdAddress;
 import io.keyflow.state.cold.ColdRecord;
 import io.keyflow.state.table.ReadPrefetcher;
@@ -122,6 +123,11 @@ public record TableViewReader(
   @Override
   public void setColdRecord(@Nullable ColdRecord record) {
     delegate.setColdRecord(record);
+  }
+
+  @Override
+  public @Nullable UnsavedChange findUnsavedChange() {
+    return delegate.findUnsavedChange();
   }
 
   @Override

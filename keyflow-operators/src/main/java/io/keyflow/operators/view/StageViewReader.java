@@ -24,6 +24,7 @@ import io.keyflow.operators.call.ReadableStates;
 import io.keyflow.operators.call.StateSlots;
 import io.keyflow.operators.held.HeldKey;
 import io.keyflow.operators.index.StageIndexes;
+import io.keyflow.state.UnsavedChange;
 import io.keyflow.state.cold.ColdAddress;
 import io.keyflow.state.cold.ColdRecord;
 import io.keyflow.state.store.KeyReader;
@@ -165,6 +166,11 @@ public final class StageViewReader implements ViewReader, StateReader {
   @Override
   public void setColdRecord(@Nullable ColdRecord record) {
     reader.setColdRecord(record);
+  }
+
+  @Override
+  public @Nullable UnsavedChange findUnsavedChange() {
+    return reader.findUnsavedChange();
   }
 
   @Override

@@ -1,6 +1,7 @@
 package io.keyflow.operators.view;
 
 import io.keyflow.api.graph.InvalidParameterException;
+import io.keyflow.state.UnsavedChange;
 import io.keyflow.state.cold.ColdAddress;
 import io.keyflow.state.cold.ColdRecord;
 import io.keyflow.state.table.ReadPrefetcher;
@@ -80,6 +81,9 @@ public interface ViewReader {
 
   /** Returns the key's version, which never decreases between two rollbacks. */
   long getVersion();
+
+  /** See {@link io.keyflow.state.store.KeyReader#findUnsavedChange}. */
+  @Nullable UnsavedChange findUnsavedChange();
 
   /** Returns whether the view has looked up a reference table. */
   default boolean hasTableLookup() {

@@ -27,16 +27,24 @@ public final class ChangeTracker {
   private final TableSchema schema;
   private final UndoLog undoLog;
   private final Snapshotter snapshotter;
+  private final SaveTracker saves;
   private boolean isUndoRecordOpen;
 
   /** Keeps the compiler from removing the loads of {@link #prefetchDeletions}. */
   @SuppressWarnings("unused")
   private long loadedSum;
 
-  public ChangeTracker(TableSchema schema, UndoLog undoLog, Snapshotter snapshotter) {
+  public ChangeTracker(
+      TableSchema schema, UndoLog undoLog, Snapshotter snapshotter, SaveTracker saves) {
     this.schema = schema;
     this.undoLog = undoLog;
     this.snapshotter = snapshotter;
+    this.saves = saves;
+  }
+
+  /** Announces a change that readers can observe, and that gives its key {@code timestamp}. */
+  public void announceChange(long timestamp) {
+    saves.recordChange(timestamp);
   }
 
   /** Like {@link KeyGroup#applyChange}, for a change that only appends. */
@@ -96,6 +104,9 @@ public final class ChangeTracker {
         undoLog.endRecord();
       }
       group.setVersionFloor(Entry.getVersion(entry) + 1);
+    }
+    if (change.getKey().getKind() == Entry.ROOT) {
+      saves.recordRemoval(group);
     }
     group.removeEntry(entry, change.getKey());
   }

@@ -4,8 +4,10 @@ import static java.util.Objects.requireNonNull;
 
 import io.keyflow.api.codec.ByteReader;
 import io.keyflow.api.codec.ByteWriter;
+import io.keyflow.state.UnsavedChange;
 import io.keyflow.state.cold.ColdAddress;
 import io.keyflow.state.cold.ColdRecord;
+import io.keyflow.state.log.SaveTracker;
 import io.keyflow.state.memory.Memory;
 import io.keyflow.state.table.Entry;
 import io.keyflow.state.table.EntryKey;
@@ -64,6 +66,7 @@ public final class KeyReader implements KeyState {
   private final ReadSection section;
   private final KeyWatches watches;
   private final RolledBackKeys rolledBackKeys;
+  private final SaveTracker saves;
   private final EntryCopier copier;
   private final ElementConverter converter;
   private final PageCopier pageCopier;
@@ -96,7 +99,9 @@ public final class KeyReader implements KeyState {
       KeyGroupLookup groups,
       ExpiryClock clock,
       KeyWatches watches,
-      RolledBackKeys rolledBackKeys) {
+      RolledBackKeys rolledBackKeys,
+      SaveTracker saves) {
+    this.saves = saves;
     this.rolledBackKeys = rolledBackKeys;
     this.watches = watches;
     this.schema = schema;
@@ -260,6 +265,13 @@ public final class KeyReader implements KeyState {
   /** Returns the version of the key that the last read found, or found absent. */
   public long getVersion() {
     return version;
+  }
+
+  /**
+   * Returns null if a saved checkpoint has the key as the last read found it, or its absence (Q6).
+   */
+  public @Nullable UnsavedChange findUnsavedChange() {
+    return section.findUnsavedChange(saves);
   }
 
   @Override

@@ -275,6 +275,7 @@ public final class KeyTransaction implements KeyState {
     SequenceLock lock = group.getLock();
     lock.beginWrite();
     if (hasStateWrites) {
+      tracker.announceChange(change.getTimestamp());
       writeState(hasState);
     }
     lock.endWrite();

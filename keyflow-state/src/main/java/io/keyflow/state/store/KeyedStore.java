@@ -125,7 +125,7 @@ public final class KeyedStore implements AutoCloseable {
     snapshotter = contents.snapshotter;
     clock = contents.clock;
     watches = contents.watches;
-    tracker = new ChangeTracker(schema, undoLog, snapshotter);
+    tracker = new ChangeTracker(schema, undoLog, snapshotter, contents.saves);
     coldKeys = new ColdKeys(schema, contents, tracker, this::applyTimerWrites);
     purge = new DroppedStatePurge(schema, directory, tracker);
     heldEntries = new HeldEntries(schema, directory, tracker, watches);
@@ -282,7 +282,11 @@ public final class KeyedStore implements AutoCloseable {
    * source time is. {@code Long.MAX_VALUE} or a rollback removes the limit.
    */
   public void limitExpiry(int keyGroup, long timestamp) {
-    directory.getGroup(keyGroup).setMaxExpiredTimestamp(timestamp);
+    KeyGroup group = directory.getGroup(keyGroup);
+    if (timestamp > group.getMaxExpiredTimestamp()) {
+      contents.saves.recordRemoval(group);
+    }
+    group.setMaxExpiredTimestamp(timestamp);
   }
 
   /** Returns the source time up to which the keys of one key group have expired. */
@@ -331,6 +335,7 @@ public final class KeyedStore implements AutoCloseable {
     finishSnapshot();
     if (request.isUploaded()) {
       completeCheckpoint(request.baseCheckpointId());
+      contents.saves.recordBarrier(request.checkpointId(), clock.computeExpiryBound());
     }
     if (request.isStored()) {
       completeSnapshot(request.snapshotBaseId());
@@ -360,6 +365,7 @@ public final class KeyedStore implements AutoCloseable {
       snapshotter.interruptChains(durableCheckpointId + 1); // This store has no part in it.
     }
     snapshotter.completeCheckpoint(durableCheckpointId);
+    contents.saves.recordSave(durableCheckpointId);
     undoLog.discardBefore(durableCheckpointId);
   }
 
@@ -395,6 +401,7 @@ public final class KeyedStore implements AutoCloseable {
     snapshotter.resetTo(checkpointId, durableCheckpointId);
     undoLog.discardBefore(durableCheckpointId);
     startInterval(checkpointId);
+    contents.saves.recordRollback(checkpointId, durableCheckpointId);
     rolledBackKeys.addExpiredKeys(clock.computeExpiryBound());
     clock.setSourceTime(Long.MIN_VALUE);
     clock.setMaxExpiredTimestamp(Long.MIN_VALUE);
@@ -436,6 +443,7 @@ public final class KeyedStore implements AutoCloseable {
     snapshotter.addKeyGroup(group, restored.getChain(), restored.getCopyDeltas(), lastCheckpointId);
     timerIndex.updateKeyGroup(group);
     rolledBackKeys.addKeyGroup(group.getId());
+    group.setAdoptionCheckpointId(lastCheckpointId);
     directory.addGroup(group);
     purge.scheduleKeyGroup(group);
     coldKeys.recordKeyGroup(group);
@@ -536,7 +544,8 @@ public final class KeyedStore implements AutoCloseable {
 
   /** Creates a reader for one other thread. Any thread may call this. */
   public KeyReader createReader() {
-    return new KeyReader(schema, this::findReadableGroup, clock, watches, rolledBackKeys);
+    return new KeyReader(
+        schema, this::findReadableGroup, clock, watches, rolledBackKeys, contents.saves);
   }
 
   @Override

@@ -1,7 +1,9 @@
 package io.keyflow.state.store;
 
+import io.keyflow.state.UnsavedChange;
 import io.keyflow.state.cold.ColdAddress;
 import io.keyflow.state.cold.ColdRecord;
+import io.keyflow.state.log.SaveTracker;
 import io.keyflow.state.memory.Memory;
 import io.keyflow.state.table.Entry;
 import io.keyflow.state.table.EntryKey;
@@ -74,6 +76,8 @@ final class ReadSection {
   private long heldHeaderEntry;
   private long version;
   private long timestamp;
+  private boolean hasRootEntry;
+  private boolean isExpired;
   private boolean isPausingWriter;
   private volatile boolean isWaitingForWriter;
 
@@ -242,6 +246,16 @@ final class ReadSection {
     return timestamp;
   }
 
+  /** See {@link KeyReader#findUnsavedChange}. */
+  @Nullable UnsavedChange findUnsavedChange(SaveTracker saves) {
+    if (!hasRootEntry) {
+      return saves.findUnsavedRemoval(group);
+    }
+    return isExpired
+        ? saves.findUnsavedExpiry(group, timestamp)
+        : saves.findUnsavedEntry(group, timestamp);
+  }
+
   private boolean tryCopy(Runnable copy) {
     SequenceLock lock = group.getLock();
     stamp = lock.beginRead();
@@ -267,15 +281,17 @@ final class ReadSection {
     heldHeaderEntry = group.findHeldHeader(key, headerKey);
     entry = group.findEntry(key);
     coldAddress = null;
-    if (entry == Memory.NULL) {
+    hasRootEntry = entry != Memory.NULL;
+    timestamp = hasRootEntry ? Entry.getTimestamp(entry) : 0;
+    isExpired = hasRootEntry && clock.isHidden(group, timestamp);
+    if (!hasRootEntry) {
       version = group.getVersionFloor();
-    } else if (clock.isHidden(group, Entry.getTimestamp(entry))) {
+    } else if (isExpired) {
       // The removal will raise the version floor to at least this value.
       version = Entry.getVersion(entry) + 1;
       entry = Memory.NULL;
     } else {
       version = Entry.getVersion(entry);
-      timestamp = Entry.getTimestamp(entry);
       if (Entry.isStub(entry)) {
         locateColdKey();
       } else if (schema.hasOnlyDroppedStates(entry)) {

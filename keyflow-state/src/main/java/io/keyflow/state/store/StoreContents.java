@@ -1,5 +1,6 @@
 package io.keyflow.state.store;
 
+import io.keyflow.state.log.SaveTracker;
 import io.keyflow.state.log.Snapshotter;
 import io.keyflow.state.log.UndoLog;
 import io.keyflow.state.table.TableSchema;
@@ -15,6 +16,7 @@ final class StoreContents {
   final PageMaintenance pageMaintenance = new PageMaintenance(directory);
   final TimerIndex timerIndex = new TimerIndex();
   final BitSet droppedWithUndoRecords = new BitSet();
+  final SaveTracker saves = new SaveTracker();
   final UndoLog undoLog;
   final Snapshotter snapshotter;
   final ExpiryClock clock;

@@ -70,7 +70,7 @@ public final class EntryChange {
     return version;
   }
 
-  long getTimestamp() {
+  public long getTimestamp() {
     return timestamp;
   }
 

@@ -42,6 +42,8 @@ public final class KeyGroup {
   private long versionFloor;
   private long oldestTimestamp = Long.MAX_VALUE;
   private volatile long maxExpiredTimestamp = Long.MAX_VALUE;
+  private volatile long removalCheckpointId;
+  private long adoptionCheckpointId;
   private long dirtyBytes;
   private long previousDirtyBytes;
   private int intervalParity;
@@ -76,6 +78,27 @@ public final class KeyGroup {
 
   public void setMaxExpiredTimestamp(long timestamp) {
     maxExpiredTimestamp = timestamp;
+  }
+
+  /** Returns the least checkpoint that has all removals of keys so far. Readers may call this. */
+  public long getRemovalCheckpointId() {
+    return removalCheckpointId;
+  }
+
+  public void setRemovalCheckpointId(long checkpointId) {
+    if (checkpointId != removalCheckpointId) {
+      removalCheckpointId = checkpointId;
+    }
+  }
+
+  /** Returns the checkpoint as of which its store has adopted it. Readers may call this. */
+  public long getAdoptionCheckpointId() {
+    return adoptionCheckpointId;
+  }
+
+  /** Must precede the key group's publication to readers. */
+  public void setAdoptionCheckpointId(long checkpointId) {
+    adoptionCheckpointId = checkpointId;
   }
 
   /** Returns the address of the entry, or the null address. */

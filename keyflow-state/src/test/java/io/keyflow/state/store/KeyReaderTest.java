@@ -95,7 +95,8 @@ class KeyReaderTest {
   void openWriteSectionMakesAReadBusy() {
     var group = new KeyGroup(0, test.factory.getSchema());
     var groupReader =
-        new KeyReader(group.getSchema(), _ -> group, new ExpiryClock(TestStore.LAYOUT), null, null);
+        new KeyReader(
+            group.getSchema(), _ -> group, new ExpiryClock(TestStore.LAYOUT), null, null, null);
 
     group.getLock().beginWrite();
     assertThat(test.readKey(groupReader, "key", () -> {})).isEqualTo(KeyReader.Result.BUSY);
@@ -107,7 +108,8 @@ class KeyReaderTest {
   void readWaitsForAWriterThatIsPreemptedInItsWriteSection() {
     var group = new KeyGroup(0, test.factory.getSchema());
     var groupReader =
-        new KeyReader(group.getSchema(), _ -> group, new ExpiryClock(TestStore.LAYOUT), null, null);
+        new KeyReader(
+            group.getSchema(), _ -> group, new ExpiryClock(TestStore.LAYOUT), null, null, null);
     group.getLock().beginWrite();
     long startNanos = System.nanoTime();
 
@@ -130,6 +132,7 @@ class KeyReaderTest {
               return group;
             },
             new ExpiryClock(TestStore.LAYOUT),
+            null,
             null,
             null);
     for (int section = 0; section < 2; section++) {

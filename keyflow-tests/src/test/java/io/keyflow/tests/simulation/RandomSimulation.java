@@ -19,6 +19,7 @@ import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.random.RandomGenerator;
 
 /**
@@ -89,11 +90,17 @@ public record RandomSimulation(long seed, int workerCount) {
 
   /** Runs the simulation. A violation is an {@link AssertionError} that names the seed. */
   public Coverage runSimulation(Consumer<String> trace) {
+    return runSimulation(trace, _ -> () -> {});
+  }
+
+  /** {@code workload} starts further clients, and returns their check of the final state. */
+  Coverage runSimulation(Consumer<String> trace, Function<SimulatedCluster, Runnable> workload) {
     EventQueue events = new EventQueue(seed, trace);
     ClusterSpec spec = drawSpec(events);
     events.writeTrace(spec.toString());
     try (SimulatedCluster cluster = new SimulatedCluster(events, spec)) {
       ClusterDriver driver = new ClusterDriver(cluster);
+      Runnable finalCheck = workload.apply(cluster);
       if (events.drawBoolean(0.8)) {
         driver.waitUntilServing(1);
       }
@@ -115,6 +122,7 @@ public record RandomSimulation(long seed, int workerCount) {
           () -> Duration.ofSeconds(5), new SimulatedOperator(cluster)::retryTimedOutEvents);
       driver.waitUntil(() -> "the deployment to end", () -> !schedule.isDeploying());
       driver.verifyFinalState();
+      finalCheck.run();
       new SimulatedMemberOperator(cluster).waitUntilChangeEnds();
       return new Coverage(
           1,

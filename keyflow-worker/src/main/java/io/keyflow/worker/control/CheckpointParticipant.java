@@ -161,7 +161,8 @@ final class CheckpointParticipant {
         .setEarlierCheckpointId(highestTriggerIdAtAnnouncement)
         .setSnapshotRequested(context.dataflow().isSnapshotRequested())
         .setHasUnsavedOutput(
-            getNowNanos() >= logIdleNanos && context.dataflow().hasUnsavedOutput());
+            getNowNanos() >= logIdleNanos
+                && (context.dataflow().hasUnsavedOutput() || context.serving().isSaveRequested()));
   }
 
   void cancelUploads() {

@@ -17,6 +17,7 @@ import io.keyflow.worker.task.JobEnvironment;
 import io.keyflow.worker.task.MailboxTask;
 import io.keyflow.worker.task.SourceConfig;
 import io.keyflow.worker.task.WorkerJob;
+import io.keyflow.worker.task.keyed.AppliedOffsets;
 import io.keyflow.worker.task.keyed.KeyedTask;
 import io.keyflow.worker.task.resubmit.ResubmissionTask;
 import io.keyflow.worker.task.source.SourceTask;
@@ -214,6 +215,11 @@ final class JobRuntime implements JobStages {
   @Override
   public long getReadUpToNanos(int stageIndex, int taskIndex) {
     return tasks.stages().get(stageIndex).get(taskIndex).getStatistics().getReadUpToNanos();
+  }
+
+  @Override
+  public AppliedOffsets getAppliedOffsets(int stageIndex, int taskIndex) {
+    return tasks.stages().get(stageIndex).get(taskIndex).getAppliedOffsets();
   }
 
   @Override

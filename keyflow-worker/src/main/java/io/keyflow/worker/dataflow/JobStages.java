@@ -4,6 +4,7 @@ import io.keyflow.api.evolution.StageSchema;
 import io.keyflow.operators.view.ViewReader;
 import io.keyflow.state.DetachedKeyGroup;
 import io.keyflow.worker.task.WorkerJob;
+import io.keyflow.worker.task.keyed.AppliedOffsets;
 
 /**
  * The keyed stages of one job on this worker. A deployment replaces the instance, and the indexes
@@ -25,6 +26,8 @@ public interface JobStages {
    * that the task has rolled back.
    */
   long getReadUpToNanos(int stageIndex, int taskIndex);
+
+  AppliedOffsets getAppliedOffsets(int stageIndex, int taskIndex);
 
   /** See {@link io.keyflow.worker.task.keyed.ReplayTracker#hasRolledBack}. */
   boolean hasRolledBack(int stageIndex, int taskIndex, long attempt);

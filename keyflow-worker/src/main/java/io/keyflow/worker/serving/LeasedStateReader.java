@@ -6,15 +6,18 @@ import io.keyflow.operators.call.HeapExhaustion;
 import io.keyflow.operators.view.ViewPrefetcher;
 import io.keyflow.operators.view.ViewReader;
 import io.keyflow.query.backend.BackendReader;
+import io.keyflow.query.backend.InputPosition;
 import io.keyflow.query.backend.InvalidReadException;
 import io.keyflow.query.backend.ReadOptions;
 import io.keyflow.query.backend.ReadPendingException;
 import io.keyflow.query.backend.ReadResult;
 import io.keyflow.query.backend.ReadSizeExceededException;
+import io.keyflow.state.UnsavedChange;
 import io.keyflow.state.cold.ColdAddress;
 import io.keyflow.state.cold.ColdRecord;
 import io.keyflow.worker.serving.ServingState.Ownership;
 import io.keyflow.worker.shuffle.TaskPartitioner;
+import io.keyflow.worker.task.keyed.AppliedOffsets;
 import java.lang.invoke.VarHandle;
 import java.util.ArrayList;
 import java.util.List;
@@ -32,7 +35,11 @@ import org.jspecify.annotations.Nullable;
  */
 final class LeasedStateReader implements BackendReader {
   private record ViewRoute(
-      ServedJob.Views views, int stageIndex, int indexInStage, List<ViewReader> readersByTask) {
+      ServedJob.Views views,
+      int stageIndex,
+      int indexInStage,
+      List<ViewReader> readersByTask,
+      List<String> sourceNames) {
     ViewReader getReader(int keyGroup) {
       return readersByTask.get(getTaskIndex(keyGroup));
     }
@@ -80,9 +87,6 @@ final class LeasedStateReader implements BackendReader {
       int keyLength,
       ReadOptions options,
       ReadResult result) {
-    if (options.hasConditions()) {
-      throw new InvalidReadException("This worker supports neither after nor isolation=saved.");
-    }
     ViewRoute route = findRoute(viewIndex);
     boolean answered =
         route != null && readIfOwner(route, keyGroup, key, keyLength, options, result);
@@ -180,7 +184,13 @@ final class LeasedStateReader implements BackendReader {
         sizeLimitBytes.ifPresent(readers.getLast()::setSizeLimit);
       }
       for (int index = 0; index < graph.stages().get(stageIndex).views().size(); index++) {
-        routesByView.add(new ViewRoute(views, stageIndex, index, readers));
+        routesByView.add(
+            new ViewRoute(
+                views,
+                stageIndex,
+                index,
+                readers,
+                StageSources.listSourceNames(graph, stageIndex)));
       }
     }
     return new JobRoutes(views, routesByView, new ViewPrefetcher());
@@ -252,6 +262,9 @@ final class LeasedStateReader implements BackendReader {
                 && isUnchangedAndFresh(route, keyGroup, key, keyLength)))) {
       return false;
     }
+    if (!options.positions().isEmpty()) {
+      awaitPositions(route, ownership, keyGroup, options.positions());
+    }
     ViewReader reader = route.getReader(keyGroup);
     // Read before the value, which therefore reflects at least this input (Q3).
     long readUpToNanos =
@@ -288,7 +301,41 @@ final class LeasedStateReader implements BackendReader {
       }
     }
     result.setTableLookup(reader.hasTableLookup());
-    return isStillServing(route, ownership, keyGroup);
+    UnsavedChange change = options.isSaved() ? reader.findUnsavedChange() : null;
+    if (!isStillServing(route, ownership, keyGroup)) {
+      return false;
+    }
+    if (change != null) {
+      serving.requestSave();
+      throw new ReadPendingException(
+          new SavedAnswer(
+              result,
+              change,
+              () -> isStillServing(route, ownership, keyGroup),
+              () -> serving.computeLagMillis(readUpToNanos)));
+    }
+    return true;
+  }
+
+  /** Precedes the read of the value, which therefore reflects these records (Q5). */
+  private static void awaitPositions(
+      ViewRoute route, Ownership ownership, int keyGroup, List<InputPosition> positions) {
+    for (InputPosition position : positions) {
+      if (!route.sourceNames.contains(position.source())) {
+        throw new InvalidReadException(
+            "after names a source that does not feed this view. Its sources are %s."
+                .formatted(route.sourceNames));
+      }
+    }
+    AppliedOffsets applied =
+        route.views.stages().getAppliedOffsets(route.stageIndex, route.getTaskIndex(keyGroup));
+    applied.requestOffsets();
+    for (InputPosition position : positions) {
+      var wait = new PositionWait(applied, position, ownership.attempt(), keyGroup);
+      if (!wait.isApplied()) {
+        throw new ReadPendingException(wait);
+      }
+    }
   }
 
   private boolean hasRolledBack(Ownership ownership, ViewRoute route, int keyGroup) {

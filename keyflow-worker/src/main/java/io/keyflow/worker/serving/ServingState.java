@@ -29,6 +29,9 @@ public final class ServingState {
    */
   record Ownership(long attempt, BitSet keyGroups, boolean isCaughtUp) {}
 
+  /** Outlasts the time after a log entry in which a worker reports no unsaved changes. */
+  private static final Duration SAVE_REQUEST_DURATION = Duration.ofSeconds(3);
+
   private static final Ownership NOT_SERVING = new Ownership(-1, new BitSet(), false);
 
   private final Clock clock;
@@ -46,6 +49,7 @@ public final class ServingState {
   private volatile boolean isJobSuspended;
   private volatile boolean isClusterReplaced;
   private volatile long restoredReadUpToNanos;
+  private volatile long saveRequestEndNanos = Long.MIN_VALUE;
 
   private volatile Runnable statusListener = () -> {};
 
@@ -241,6 +245,15 @@ public final class ServingState {
     }
     Ownership current = ownership;
     return current.attempt == attempt && current.keyGroups.get(keyGroup);
+  }
+
+  /** Asks for a saved checkpoint even if the job seems idle (Q6). Any thread may call this. */
+  void requestSave() {
+    saveRequestEndNanos = clock.getElapsedNanos() + SAVE_REQUEST_DURATION.toNanos();
+  }
+
+  public boolean isSaveRequested() {
+    return clock.getElapsedNanos() < saveRequestEndNanos;
   }
 
   void countQuery(boolean answered) {

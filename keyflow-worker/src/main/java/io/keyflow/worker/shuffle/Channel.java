@@ -23,6 +23,7 @@ final class Channel {
   private volatile long creditLimit;
   private volatile boolean isWriterWaiting;
   private volatile PauseRequest pauseRequest = PauseRequest.NONE;
+  private volatile boolean areOffsetsRequested;
 
   Channel(Runnable wakeUpReader, Runnable wakeUpWriter) {
     this.wakeUpReader = wakeUpReader;
@@ -78,6 +79,17 @@ final class Channel {
   void setPauseRequest(PauseRequest request) {
     if (request != pauseRequest) {
       pauseRequest = request;
+      wakeUpWriter.run();
+    }
+  }
+
+  boolean areOffsetsRequested() {
+    return areOffsetsRequested;
+  }
+
+  void setOffsetsRequested(boolean isRequested) {
+    if (isRequested != areOffsetsRequested) {
+      areOffsetsRequested = isRequested;
       wakeUpWriter.run();
     }
   }

@@ -91,6 +91,11 @@ public final class ChannelReader {
     channel.setPauseRequest(request);
   }
 
+  /** Asks the tasks upstream, on all workers, to report {@link Progress#offsets} or to stop. */
+  public void setOffsetsRequested(boolean isRequested) {
+    channel.setOffsetsRequested(isRequested);
+  }
+
   int getWindowBytes() {
     return windowBytes;
   }

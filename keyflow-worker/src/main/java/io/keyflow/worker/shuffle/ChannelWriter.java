@@ -46,6 +46,7 @@ public final class ChannelWriter {
   private Progress sentProgress = Progress.INITIAL;
   private boolean isProgressPending;
   private boolean isProgressUrgent;
+  private boolean areOffsetsUnsent;
 
   ChannelWriter(Channel channel, BatchPool pool) {
     this(channel, pool, LOCAL_TIME_STEP_NANOS);
@@ -78,6 +79,11 @@ public final class ChannelWriter {
   /** Returns the reader's latest {@link ChannelReader#setPauseRequest}. */
   public PauseRequest getPauseRequest() {
     return channel.getPauseRequest();
+  }
+
+  /** Returns the reader's latest {@link ChannelReader#setOffsetsRequested}. */
+  public boolean areOffsetsRequested() {
+    return channel.areOffsetsRequested();
   }
 
   /** Returns the open batch, to which the caller appends whole records. Valid until a flush. */
@@ -118,7 +124,7 @@ public final class ChannelWriter {
 
   /** Sends the open batch, and the latest progress if there is credit for it. */
   public void flush() {
-    if (hasPendingElements()) {
+    if (hasPendingElements() || hasPendingOffsets()) {
       sendPendingElements();
       channel.wakeUpReader();
     }
@@ -142,6 +148,9 @@ public final class ChannelWriter {
             || !newProgress.eventTime().equals(sentProgress.eventTime())
             || newProgress.differsInTimeBy(sentProgress, timeStepNanos);
     isProgressUrgent = newProgress.differsInTimeBy(sentProgress, URGENT_TIME_STEP_NANOS);
+    areOffsetsUnsent =
+        newProgress.offsets().isKnown()
+            && (areOffsetsUnsent || !newProgress.offsets().equals(progress.offsets()));
     progress = newProgress;
     if (isMarker) {
       sendPendingElements();
@@ -164,9 +173,13 @@ public final class ChannelWriter {
     }
   }
 
-  /** Returns whether {@link #flush} would send anything. */
+  /** Returns whether {@link #flush} would send anything but offsets. */
   boolean hasPendingElements() {
     return buffer.getPosition() > 0 || (isProgressPending && hasCredit());
+  }
+
+  boolean hasPendingOffsets() {
+    return areOffsetsUnsent && channel.areOffsetsRequested() && hasCredit();
   }
 
   /** Returns whether {@link #flush} would send a time for which a recovery may be waiting. */
@@ -199,11 +212,14 @@ public final class ChannelWriter {
       sendElement(takeOpenBatch());
       isProgressPending |= progress.differsInTimeBy(sentProgress, TIME_STEP_WITH_BATCH_NANOS);
     }
-    if (isProgressPending) {
+    boolean areOffsetsRequested = channel.areOffsetsRequested();
+    if (isProgressPending || (areOffsetsUnsent && areOffsetsRequested)) {
       isProgressPending = false;
       isProgressUrgent = false;
       sentProgress = progress;
-      sendElement(progress);
+      // A task without splits is not woken for a request, and its offsets cost nothing.
+      areOffsetsUnsent = !areOffsetsRequested && progress.offsets().getSizeBytes() > 0;
+      sendElement(areOffsetsUnsent ? progress.withOffsets(InputOffsets.UNKNOWN) : progress);
     }
   }
 

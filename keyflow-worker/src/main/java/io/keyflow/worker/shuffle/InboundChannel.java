@@ -15,6 +15,7 @@ final class InboundChannel {
   private long receivedBytes;
   private long announcedLimit;
   private PauseRequest announcedPauseRequest = PauseRequest.NONE;
+  private boolean hasRequestedOffsets;
 
   InboundChannel(int channelId, Channel channel, ChannelReader reader) {
     this.channelId = channelId;
@@ -36,7 +37,8 @@ final class InboundChannel {
    * queue whose window has shrunk. A sender without credit flushes, so it always gets an answer.
    */
   boolean isCreditUrgent() {
-    if (channel.getPauseRequest() != announcedPauseRequest) {
+    if (channel.getPauseRequest() != announcedPauseRequest
+        || (channel.areOffsetsRequested() && !hasRequestedOffsets)) {
       return true;
     }
     int windowBytes = reader.getWindowBytes();
@@ -50,6 +52,7 @@ final class InboundChannel {
   Credit announceCredit() {
     announcedLimit = channel.getCreditLimit();
     announcedPauseRequest = channel.getPauseRequest();
-    return new Credit(channelId, announcedLimit, announcedPauseRequest);
+    hasRequestedOffsets = channel.areOffsetsRequested();
+    return new Credit(channelId, announcedLimit, announcedPauseRequest, hasRequestedOffsets);
   }
 }

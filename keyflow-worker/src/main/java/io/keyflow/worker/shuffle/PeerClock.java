@@ -53,7 +53,8 @@ final class PeerClock {
             progress.isReplayed(),
             timeNanos - stoppedNanos,
             progress.dueMillis(),
-            progress.unfilledIndexes())
+            progress.unfilledIndexes(),
+            progress.offsets())
         .shiftClock(offsetNanos);
   }
 

@@ -115,6 +115,7 @@ final class PeerLink {
         if (outbound.channelId() == credit.channelId()) {
           outbound.channel().setCreditLimit(credit.limit());
           outbound.channel().setPauseRequest(credit.pauseRequest());
+          outbound.channel().setOffsetsRequested(credit.areOffsetsRequested());
         }
       }
     }
@@ -154,6 +155,15 @@ final class PeerLink {
   boolean hasDeferrableContent() {
     for (Outbound outbound : outbounds) {
       if (outbound.writer().hasPendingElements()) {
+        return connection != null;
+      }
+    }
+    return false;
+  }
+
+  boolean hasPendingOffsets() {
+    for (Outbound outbound : outbounds) {
+      if (outbound.writer().hasPendingOffsets()) {
         return connection != null;
       }
     }

@@ -17,6 +17,8 @@ import static java.util.concurrent.TimeUnit.NANOSECONDS;
  *     covers the timers of earlier stages, and omits what has stalled
  * @param unfilledIndexes has a bit for each index of the sending stage whose entries do not all
  *     precede the element (Q7)
+ * @param offsets the records whose results precede the element (Q5). A channel carries them only
+ *     while its reader requests them
  */
 public record Progress(
     Watermark eventTime,
@@ -24,7 +26,8 @@ public record Progress(
     boolean isReplayed,
     long readUpToNanos,
     long dueMillis,
-    int unfilledIndexes)
+    int unfilledIndexes,
+    InputOffsets offsets)
     implements StreamElement {
   /** Some task upstream has not reported in this epoch. */
   public static final long UNKNOWN_TIME = Long.MIN_VALUE;
@@ -35,16 +38,35 @@ public record Progress(
   /** What a receiver assumes at the start of an epoch. */
   public static final Progress INITIAL =
       new Progress(
-          new Watermark(Long.MIN_VALUE, false), false, false, UNKNOWN_TIME, UNKNOWN_TIME, -1);
+          new Watermark(Long.MIN_VALUE, false),
+          false,
+          false,
+          UNKNOWN_TIME,
+          UNKNOWN_TIME,
+          -1,
+          InputOffsets.UNKNOWN);
 
-  /** Creates the progress of a task that delays no timer, and sends both markers together. */
+  /**
+   * Creates the progress of a task that has no split, delays no timer, and sends both markers
+   * together.
+   */
   public Progress(Watermark eventTime, boolean isCaughtUp, long readUpToNanos) {
-    this(eventTime, isCaughtUp, isCaughtUp, readUpToNanos, NO_INPUT, 0);
+    this(eventTime, isCaughtUp, isCaughtUp, readUpToNanos, NO_INPUT, 0, InputOffsets.NONE);
   }
 
   /** Returns the age of a known {@link #readUpToNanos}. */
   public static long computeLagMillis(long readUpToNanos, long nowNanos) {
     return readUpToNanos >= nowNanos ? 0 : NANOSECONDS.toMillis(nowNanos - readUpToNanos);
+  }
+
+  @Override
+  public int getSizeBytes() {
+    return MARKER_SIZE_BYTES + offsets.getSizeBytes();
+  }
+
+  Progress withOffsets(InputOffsets newOffsets) {
+    return new Progress(
+        eventTime, isCaughtUp, isReplayed, readUpToNanos, dueMillis, unfilledIndexes, newOffsets);
   }
 
   Progress mergeWith(Progress other) {
@@ -54,7 +76,8 @@ public record Progress(
         isReplayed && other.isReplayed,
         Math.min(readUpToNanos, other.readUpToNanos),
         Math.min(dueMillis, other.dueMillis),
-        unfilledIndexes | other.unfilledIndexes);
+        unfilledIndexes | other.unfilledIndexes,
+        offsets.mergeWith(other.offsets));
   }
 
   /** Returns this progress for a clock that is {@code offsetNanos} ahead. */
@@ -66,7 +89,8 @@ public record Progress(
         isReplayed,
         readUpToNanos + (hasTime ? offsetNanos : 0),
         dueMillis,
-        unfilledIndexes);
+        unfilledIndexes,
+        offsets);
   }
 
   /**

@@ -85,12 +85,15 @@ final class Router {
 
   private void updateFlowControl(long nowNanos) {
     PauseRequest pauseRequest = PauseRequest.NONE;
+    boolean areOffsetsRequested = false;
     for (ChannelWriter output : outputs) {
       pauseRequest = pauseRequest.mergeWith(output.getPauseRequest());
+      areOffsetsRequested |= output.areOffsetsRequested();
     }
     window.divideAmong(inputs, nowNanos);
     for (ChannelReader input : inputs) {
       input.setPauseRequest(pauseRequest);
+      input.setOffsetsRequested(areOffsetsRequested);
     }
   }
 

@@ -26,11 +26,13 @@ import java.util.List;
  * message   = 1 sender:i64 receiver:i64 | 2 (ping) | 3 (pong)
  *           | 4 epoch:i64 hopCount:u8 creditCount:u16 credit* (channel:u16 element)*
  *           | 5 tableVersions:protobuf
- * credit    = channel:u16 limit:i64 pauseRequest:u8
+ * credit    = channel:u16 limit:i64 pauseRequest:u8 offsetsRequested:u8
  * element   = 1 size:i32 records
  *           | 2 checkpoint:i64 base:i64 logged:u8 snapshotBase:i64
  *               keptCount:u8 (size:i32 keptKeyGroups:protobuf)* sourceTime:i64 jobTime:i64
- *           | 3 watermark caughtUp:u8 replayed:u8 readUpTo:i64 due:i64
+ *           | 3 watermark caughtUp:u8 replayed:u8 readUpTo:i64 due:i64 offsets
+ * offsets   = 0 | 1 splitCount:u32 rangeCount:u32 (split:i32 next:i64)*
+ *             (split:i32 firstHeld:i64 lastHeld:i64)*
  * watermark = millis:i64 idle:u8 idleReadUpTo:i64 timerLimit:i64 firstJump:i64
  *             event:i64
  * </pre>
@@ -105,7 +107,8 @@ final class ShuffleCodec {
       frame
           .writeShort(credit.channelId())
           .writeLong(credit.limit())
-          .writeByte(PAUSE_REQUESTS.indexOf(credit.pauseRequest()));
+          .writeByte(PAUSE_REQUESTS.indexOf(credit.pauseRequest()))
+          .writeBoolean(credit.areOffsetsRequested());
     }
     for (Delivery delivery : transfer.deliveries()) {
       encodeElement(delivery.element(), frame.writeShort(delivery.channelId()));
@@ -122,7 +125,8 @@ final class ShuffleCodec {
           new Credit(
               frame.readUnsignedShort(),
               frame.readLong(),
-              PAUSE_REQUESTS.get(frame.readUnsignedByte())));
+              PAUSE_REQUESTS.get(frame.readUnsignedByte()),
+              frame.readBoolean()));
     }
     var deliveries = new ArrayList<Delivery>();
     while (frame.isReadable()) {
@@ -156,6 +160,7 @@ final class ShuffleCodec {
             .writeLong(progress.readUpToNanos())
             .writeLong(progress.dueMillis())
             .writeInt(progress.unfilledIndexes());
+        progress.offsets().encode(frame);
       }
     }
   }
@@ -181,7 +186,8 @@ final class ShuffleCodec {
               frame.readBoolean(),
               frame.readLong(),
               frame.readLong(),
-              frame.readInt());
+              frame.readInt(),
+              InputOffsets.decode(frame));
       default -> throw new IOException("Unknown shuffle element type " + type);
     };
   }

@@ -26,7 +26,8 @@ sealed interface ShuffleMessage {
   record TableUpdate(TableVersions versions) implements ShuffleMessage {}
 
   /** A new credit limit for one channel. */
-  record Credit(int channelId, long limit, PauseRequest pauseRequest) {}
+  record Credit(
+      int channelId, long limit, PauseRequest pauseRequest, boolean areOffsetsRequested) {}
 
   /** The next element of one channel. */
   record Delivery(int channelId, StreamElement element) {}

@@ -39,6 +39,26 @@ public final class SplitCatalog {
     return Math.max(-1, Collections.binarySearch(splits, split, ORDER));
   }
 
+  /**
+   * Returns the number of the source's split that a client calls {@code partition}, or -1. Besides
+   * its name, a split named {@code TOPIC-N} is called {@code N}.
+   */
+  public int findPartition(String sourceName, String partition) {
+    SplitId.Builder id = SplitId.newBuilder().setSource(sourceName);
+    int number = getNumber(id.setSplit(partition).build());
+    // No split has an empty name, so this is the insertion point before the source's first.
+    int firstNumber = -Collections.binarySearch(splits, id.setSplit("").build(), ORDER) - 1;
+    if (number >= 0
+        || firstNumber < 0
+        || firstNumber == splits.size()
+        || !partition.chars().allMatch(Character::isDigit)) {
+      return number;
+    }
+    String firstName = splits.get(firstNumber).getSplit();
+    return getNumber(
+        id.setSplit(firstName.substring(0, firstName.lastIndexOf('-') + 1) + partition).build());
+  }
+
   public boolean isFirstOfSource(int splitNumber) {
     return splitNumber == 0
         || (splitNumber > 0

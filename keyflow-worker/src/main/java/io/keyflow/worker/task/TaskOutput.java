@@ -275,6 +275,16 @@ public final class TaskOutput<T> {
     return request;
   }
 
+  /** Returns whether a read downstream needs {@link Progress#offsets} (Q5). */
+  public boolean areOffsetsRequested() {
+    for (ChannelWriter channel : channels) {
+      if (channel.areOffsetsRequested()) {
+        return true;
+      }
+    }
+    return false;
+  }
+
   public void flush() {
     for (ChannelWriter channel : channels) {
       channel.flush();

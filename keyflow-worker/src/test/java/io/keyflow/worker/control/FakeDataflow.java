@@ -23,6 +23,7 @@ import io.keyflow.protocol.id.OwnershipEpoch;
 import io.keyflow.protocol.manifest.SplitPosition;
 import io.keyflow.protocol.rejected.Resubmission;
 import io.keyflow.state.DetachedKeyGroup;
+import io.keyflow.state.UnsavedChange;
 import io.keyflow.state.cold.ColdAddress;
 import io.keyflow.state.cold.ColdRecord;
 import io.keyflow.worker.backup.Backups;
@@ -36,6 +37,7 @@ import io.keyflow.worker.dataflow.JobPreparation;
 import io.keyflow.worker.dataflow.JobStages;
 import io.keyflow.worker.shuffle.SavePlan;
 import io.keyflow.worker.task.WorkerJob;
+import io.keyflow.worker.task.keyed.AppliedOffsets;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
@@ -147,6 +149,11 @@ final class FakeDataflow implements Dataflow, JobStages {
       public void setColdRecord(ColdRecord record) {}
 
       @Override
+      public UnsavedChange findUnsavedChange() {
+        return null;
+      }
+
+      @Override
       public long getVersion() {
         return 1;
       }
@@ -242,6 +249,11 @@ final class FakeDataflow implements Dataflow, JobStages {
   @Override
   public void updateResubmissions(
       AttemptId attempt, List<Resubmission> resubmissions, CheckpointStore store) {}
+
+  @Override
+  public AppliedOffsets getAppliedOffsets(int stageIndex, int taskIndex) {
+    throw new UnsupportedOperationException();
+  }
 
   @Override
   public JobStages getJob() {

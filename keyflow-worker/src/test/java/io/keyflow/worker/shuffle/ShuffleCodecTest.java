@@ -47,7 +47,15 @@ class ShuffleCodecTest {
                             .build())),
                 -5,
                 11),
-            new Progress(new Watermark(12, false, -3, 13, 15, 11), true, false, -34, 56, 5));
+            new Progress(
+                new Watermark(12, false, -3, 13, 15, 11),
+                true,
+                false,
+                -34,
+                56,
+                5,
+                InputOffsets.of(new int[] {2, 5}, new long[] {7, 0})
+                    .withHeldRanges(List.of(new InputOffsets.HeldRange(2, 3, 4)))));
 
     assertThat(decodeMessage(encodeMessage(transfer))).isEqualTo(transfer);
   }
@@ -104,7 +112,7 @@ class ShuffleCodecTest {
     return new Transfer(
         3,
         2,
-        List.of(new Credit(1, 1L << 40, PauseRequest.TIMERS)),
+        List.of(new Credit(1, 1L << 40, PauseRequest.TIMERS, true)),
         Arrays.stream(elements).map(element -> new Delivery(2, element)).toList());
   }
 

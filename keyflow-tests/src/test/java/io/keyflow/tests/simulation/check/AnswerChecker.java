@@ -189,7 +189,14 @@ public final class AnswerChecker {
             "P4: %s was given while attempt %d was the activated one"
                 .formatted(answer, activatedAttempt));
     getActivatedOwners().checkOwner(incarnation, answer);
-    latestAnswers.put(List.of(answer.stage(), answer.key()), answer);
+    // A saved read can be older than an answer that was given while it waited.
+    latestAnswers.merge(
+        List.of(answer.stage(), answer.key()),
+        answer,
+        (known, added) ->
+            known.attempt() == added.attempt() && known.version() > added.version()
+                ? known
+                : added);
     Answer previous = start.previous();
     events.checkInvariant(
         previous == null
@@ -204,6 +211,40 @@ public final class AnswerChecker {
     events.checkInvariant(
         answer.totals().count() < maximum.count() || answer.totals().hasSameEvents(maximum),
         () -> "P3: %s repeats input, expected at most %s".formatted(answer, maximum));
+  }
+
+  /** Q5: the answer has the named records, and those before them that are not held. */
+  public void checkPositions(Answer answer, Map<Integer, Long> offsetsBySplit) {
+    AttemptHistory attempt = getActivatedAttempt();
+    Totals minimum =
+        sumEvents(
+            answer,
+            event -> {
+              long offset = offsetsBySplit.getOrDefault(event.split(), -1L);
+              boolean mayBeHeld =
+                  attempt.mayHoldRecord(event)
+                      || (!answer.stage().equals(CountingJob.KEY_STAGE)
+                          && attempt.mayHoldKey(CountingJob.KEY_STAGE, event.key()));
+              return event.offset() == offset || (event.offset() < offset && !mayBeHeld);
+            });
+    events.checkInvariant(
+        answer.totals().count() > minimum.count() || answer.totals().hasSameEvents(minimum),
+        () -> "Q5: %s after %s, expected at least %s".formatted(answer, offsetsBySplit, minimum));
+  }
+
+  /** Q6: one of the saved checkpoints has all events of the answer. */
+  public void checkSaved(Answer answer, List<CheckpointContent> savedCheckpoints) {
+    List<Totals> saved =
+        savedCheckpoints.stream()
+            .map(content -> sumEvents(answer, event -> content.isApplied(answer.stage(), event)))
+            .toList();
+    events.checkInvariant(
+        saved.stream()
+            .anyMatch(
+                totals ->
+                    answer.totals().count() < totals.count()
+                        || answer.totals().hasSameEvents(totals)),
+        () -> "Q6: %s is not saved, expected at most %s".formatted(answer, saved));
   }
 
   /**

@@ -38,6 +38,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.Consumer;
 
 /** One production worker process, with faults that act inside its job's code. */
 public final class SimulatedWorker {
@@ -287,6 +288,15 @@ public final class SimulatedWorker {
       queryDirectly(view, key, false, () -> {}); // That answer is checked after the key's load.
       return false;
     } finally {
+      isProbing = false;
+    }
+  }
+
+  /** Runs {@code probe} as {@link #probeKey} reads, unless the worker's clock has stopped. */
+  void runProbe(Consumer<BackendReader> probe) {
+    if (process.isAlive() && !hasClockStoppedDuringLease()) {
+      isProbing = true;
+      probe.accept(probeReader);
       isProbing = false;
     }
   }

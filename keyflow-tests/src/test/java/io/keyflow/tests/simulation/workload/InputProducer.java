@@ -128,7 +128,11 @@ public final class InputProducer {
 
   /** Returns the key's events in the order of their times. */
   public List<InputEvent> listEvents(String key) {
-    return eventsByKey.getOrDefault(new StageKey(CountingJob.KEY_STAGE, key), List.of());
+    return listEvents(CountingJob.KEY_STAGE, key);
+  }
+
+  public List<InputEvent> listEvents(String stage, String key) {
+    return eventsByKey.getOrDefault(new StageKey(stage, key), List.of());
   }
 
   /** Makes the job's function fail for the events of {@code key}, on every worker, for a time. */

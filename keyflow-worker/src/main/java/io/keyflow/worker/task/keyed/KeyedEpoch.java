@@ -71,6 +71,7 @@ final class KeyedEpoch<O> {
   private final TimerWaits timerWaits;
   private final ReplayTracker replayTracker;
   private final IndexDriver indexDriver;
+  private final OffsetRelay offsetRelay;
   private Watermark inputWatermark = Progress.INITIAL.eventTime();
   private boolean isOutputIdle;
   private long readUpToNanos = Progress.UNKNOWN_TIME;
@@ -108,6 +109,7 @@ final class KeyedEpoch<O> {
     timerGate = new TimerGate(definition.maxTimerDelay());
     clocks = new StageClocks(definition, operator, plan, timerGate);
     replayTracker = task.getReplayTracker();
+    offsetRelay = new OffsetRelay(plan, task.getAppliedOffsets(), heldEvents, clock);
     indexDriver = new IndexDriver(operator.getIndexes(), plan.clocks(), plan.keyGroups(), clock);
     if (epoch.isRecovery()) {
       heldEvents.retryExceptions();
@@ -141,6 +143,7 @@ final class KeyedEpoch<O> {
                 definition.taskCount()),
         clock.getElapsedNanos());
     coldKeyLoader.applyRecords();
+    input.setOffsetsRequested(offsetRelay.isRequestedByReader() || output.areOffsetsRequested());
     boolean hasIndexWork = indexDriver.isPrimary() && runIndexWork();
     long waitNanos = Math.min(runOperator(), coldKeyLoader.finishStep());
     output.flush();
@@ -373,6 +376,7 @@ final class KeyedEpoch<O> {
     }
     isInputCaughtUp = progress.isCaughtUp();
     indexDriver.applyProgress(progress);
+    offsetRelay.applyOffsets(progress.offsets());
     boolean hasLagDropped =
         readUpToNanos != Progress.NO_INPUT
             && progress.readUpToNanos() > readUpToNanos + MIN_REPORTED_LAG_DROP_NANOS;
@@ -410,6 +414,7 @@ final class KeyedEpoch<O> {
       isProgressPending = true;
       epoch.listener().onLagDropped();
     }
+    isProgressPending |= offsetRelay.updateOutputOffsets();
     long watermarkMillis = getOutputWatermarkMillis();
     // Tasks resume one by one. The next stage's WatermarkGate waits for those that still seem idle.
     boolean isIdle =
@@ -453,7 +458,8 @@ final class KeyedEpoch<O> {
             replayTracker.isFinished(),
             heldEventDriver.limitReadUpToNanos(readUpToNanos),
             dueMillis,
-            indexDriver.getUnfilledIndexes()));
+            indexDriver.getUnfilledIndexes(),
+            offsetRelay.getOutputOffsets()));
     if (hasCaughtUp && !isCaughtUp) {
       isCaughtUp = true;
       epoch.listener().onCaughtUp();

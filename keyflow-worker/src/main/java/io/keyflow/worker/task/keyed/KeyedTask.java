@@ -71,6 +71,7 @@ public final class KeyedTask<O> extends MailboxTask implements HeldEventHandler 
   private volatile @Nullable CompletableFuture<KeyedOperator> inheritedOperator;
 
   private final KeyedTaskStatistics statistics = new KeyedTaskStatistics();
+  private final AppliedOffsets appliedOffsets;
   private final BitSet missingKeyGroups = new BitSet();
 
   /** All that the operator may have, also after a handoff that has not ended. */
@@ -85,6 +86,7 @@ public final class KeyedTask<O> extends MailboxTask implements HeldEventHandler 
   @SuppressWarnings("this-escape") // Only a step starts the I/O that wakes the task up.
   public KeyedTask(Definition<O> definition) {
     this.definition = definition;
+    appliedOffsets = new AppliedOffsets(definition.clock(), this::wakeUp);
     output =
         new StageOutput<>(
             definition.stage().name(), definition.clock(), successor -> output = successor);
@@ -103,6 +105,11 @@ public final class KeyedTask<O> extends MailboxTask implements HeldEventHandler 
 
   public KeyedTaskStatistics getStatistics() {
     return statistics;
+  }
+
+  /** Any thread may call this. */
+  public AppliedOffsets getAppliedOffsets() {
+    return appliedOffsets;
   }
 
   public ReplayTracker getReplayTracker() {

@@ -72,6 +72,7 @@ final class SourceEpoch<T> {
   private final CatchUpTracker catchUp;
   private final SplitStalls stalls;
   private final SplitFailures splitFailures;
+  private final SplitOffsets offsets;
 
   /** One task of a source with event time or before a TTL does, or all if it has no split. */
   private final boolean checksSplitList;
@@ -124,6 +125,7 @@ final class SourceEpoch<T> {
       definition.tables().requireCommittedRows();
     }
     splitFailures = new SplitFailures(definition.node().name(), splits.size());
+    offsets = new SplitOffsets(splits);
     splits.forEach(split -> splitsById.put(split.getId(), split));
     checksSplitList =
         (definition.node().eventTime() != null || definition.hasTimeToLive())
@@ -216,6 +218,9 @@ final class SourceEpoch<T> {
       epoch.listener().onPositioned();
     }
 
+    if (offsets.isReportDue(output.areOffsetsRequested())) {
+      writeProgress();
+    }
     flushOutput();
     retainedBatches.limitSize(epoch.memoryQuota().getMaxReplayBytes());
     retainedBatches.offerSegmentEnd(this::listPositions);
@@ -529,7 +534,7 @@ final class SourceEpoch<T> {
       eventTime = computeEventTime();
       nextWatermarkNanos = nowNanos + definition.config().watermarkInterval().toNanos();
     }
-    if (isLagSampleDue || isWatermarkDue) {
+    if (isLagSampleDue || isWatermarkDue || offsets.isReportDue(output.areOffsetsRequested())) {
       writeProgress();
     }
     output.flush();
@@ -583,7 +588,8 @@ final class SourceEpoch<T> {
             isReplayed,
             lag.readUpToNanos(),
             catchUp.computeDueMillis(),
-            0));
+            0,
+            offsets.createReport(output.areOffsetsRequested())));
     lastProgressNanos = clock.getElapsedNanos();
     if (isCaughtUp && !wasCaughtUp) {
       epoch.listener().onCaughtUp();

@@ -1,0 +1,91 @@
+package io.keyflow.worker.task.keyed;
+
+import io.keyflow.operators.held.HeldEvents;
+import io.keyflow.protocol.manifest.SplitId;
+import io.keyflow.runtime.Clock;
+import io.keyflow.worker.shuffle.InputOffsets;
+import io.keyflow.worker.shuffle.InputOffsets.HeldRange;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * Passes the {@link InputOffsets} of one epoch of a keyed task to its readers and to later stages
+ * (Q5). Those stages lack the output of held events, which are therefore excepted.
+ *
+ * <p>Thread ownership: the keyed task's thread.
+ */
+final class OffsetRelay {
+  /** Listing more held events would delay the task, so later stages get no new offsets then. */
+  private static final long MAX_LISTED_HELD_BYTES = 1 << 20;
+
+  /** Listing the held events takes at most about a twentieth of the task's time. */
+  private static final int IDLE_TIME_PER_LISTING_TIME = 20;
+
+  private final KeyedTaskPlan plan;
+  private final AppliedOffsets applied;
+  private final HeldEvents heldEvents;
+  private final Clock clock;
+  private InputOffsets inputOffsets = InputOffsets.UNKNOWN;
+  private InputOffsets outputOffsets = InputOffsets.UNKNOWN;
+  private boolean hasInputChanged;
+  private long listedHeldBytes;
+  private long nextListingNanos = Long.MIN_VALUE;
+
+  OffsetRelay(KeyedTaskPlan plan, AppliedOffsets applied, HeldEvents heldEvents, Clock clock) {
+    this.plan = plan;
+    this.applied = applied;
+    this.heldEvents = heldEvents;
+    this.clock = clock;
+    publishOffsets();
+  }
+
+  boolean isRequestedByReader() {
+    return applied.isRequested();
+  }
+
+  /** Requires that all records before {@code offsets} have been applied or are held. */
+  void applyOffsets(InputOffsets offsets) {
+    if (offsets.isKnown() && !offsets.equals(inputOffsets)) {
+      inputOffsets = offsets;
+      hasInputChanged = true;
+      publishOffsets();
+    }
+  }
+
+  InputOffsets getOutputOffsets() {
+    return outputOffsets;
+  }
+
+  /** Returns whether {@link #getOutputOffsets} has changed. */
+  boolean updateOutputOffsets() {
+    long heldBytes = heldEvents.getSizeBytes();
+    if ((!hasInputChanged && heldBytes == listedHeldBytes)
+        || heldBytes > MAX_LISTED_HELD_BYTES
+        || (heldBytes > 0 && clock.getElapsedNanos() < nextListingNanos)) {
+      return false;
+    }
+    hasInputChanged = false;
+    listedHeldBytes = heldBytes;
+    outputOffsets = heldBytes == 0 ? inputOffsets : inputOffsets.withHeldRanges(listHeldRecords());
+    return true;
+  }
+
+  private List<HeldRange> listHeldRecords() {
+    long startNanos = clock.getElapsedNanos();
+    List<HeldRange> records = new ArrayList<>();
+    heldEvents.visitEventOrigins(
+        (origin, offset) -> {
+          var id = SplitId.newBuilder().setSource(origin.source()).setSplit(origin.partition());
+          records.add(new HeldRange(plan.epoch().splits().getNumber(id.build()), offset, offset));
+        });
+    long endNanos = clock.getElapsedNanos();
+    nextListingNanos = endNanos + IDLE_TIME_PER_LISTING_TIME * (endNanos - startNanos);
+    return records;
+  }
+
+  private void publishOffsets() {
+    applied.publishSnapshot(
+        new AppliedOffsets.Snapshot(
+            plan.epoch().attempt().value(), plan.keyGroups(), plan.epoch().splits(), inputOffsets));
+  }
+}
