@@ -52,8 +52,6 @@ public record WorkerSettings(
         source,
         new FailureSettings(
             worker.functionTimeout(), worker.heldEventsSize().bytes(), jobFingerprint),
-        worker.stateMemory().bytes() == 0
-            ? OffloadSettings.DISABLED
-            : new OffloadSettings(worker.stateMemory().bytes(), checkpoint.backupCount()));
+        new OffloadSettings(worker.stateMemory().bytes(), checkpoint.backupCount()));
   }
 }

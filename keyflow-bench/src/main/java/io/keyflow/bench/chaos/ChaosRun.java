@@ -99,6 +99,8 @@ public final class ChaosRun {
         "worker.state-capacity",
         (BASE_STATE_CAPACITY_BYTES + STATE_CAPACITY_BYTES_PER_PARCEL * workload.parcelCount())
             + "B");
+    // Otherwise the state of the fault memory-limit would move to the disk, and pause no input.
+    settings.put("worker.state-memory", "1024GiB");
     return settings;
   }
 

@@ -5,6 +5,7 @@ import io.keyflow.tests.simulation.check.ReplicationCase;
 import io.keyflow.tests.simulation.check.TimeChecker;
 import io.keyflow.tests.simulation.cluster.ClusterDriver;
 import io.keyflow.tests.simulation.cluster.ClusterSpec;
+import io.keyflow.tests.simulation.cluster.SegmentChecker;
 import io.keyflow.tests.simulation.cluster.SimulatedCluster;
 import io.keyflow.tests.simulation.cluster.SimulatedMemberOperator;
 import io.keyflow.tests.simulation.cluster.SimulatedOperator;
@@ -105,7 +106,9 @@ public record RandomSimulation(long seed, int workerCount) {
         driver.waitUntilServing(1);
       }
       var schedule = new FaultSchedule(cluster, hasFrequentMoves());
-      if (seed >= FIRST_SAVEPOINT_SEED && seed < FIRST_DEPLOYMENT_SEED) {
+      if (hasColdKeys()
+          ? seed % 5 == 1
+          : seed >= FIRST_SAVEPOINT_SEED && seed < FIRST_DEPLOYMENT_SEED) {
         schedule.addSavepoints();
       }
       if (seed % 11 > 8) {
@@ -124,6 +127,12 @@ public record RandomSimulation(long seed, int workerCount) {
       driver.verifyFinalState();
       finalCheck.run();
       new SimulatedMemberOperator(cluster).waitUntilChangeEnds();
+      if (hasColdKeys() && seed % 8 == 0) {
+        var segments = new SegmentChecker(cluster);
+        segments.waitUntilMostKeysAreCold();
+        events.runFor(Duration.ofSeconds(30)); // A worker keeps its predecessor's files for 110 s.
+        segments.waitUntilGarbageIsBounded(3);
+      }
       return new Coverage(
           1,
           faultCount,

@@ -1,0 +1,41 @@
+# State on disk
+
+## The problem
+
+Carriers keep delivered parcels for 120 days, and a few percent of them are active. With all state in memory, a worker needed 3.3 GB for each GB of state, and the input stopped at the limit.
+Recovery from a machine's loss takes 0.4 s because a backup is promoted without reading anything, and cold data had to keep that property.
+
+## The decision
+
+A segment is in the checkpoint store before any state refers to it. An offload therefore has two phases. The first copies keys into a segment and uploads it, and changes no state,
+so it can be dropped at any time. The second replaces the keys that are still unchanged by stubs, as an ordinary change that is logged, undone and replicated like any other.
+
+Nothing else then needs to know about cold data. A barrier, a log entry, a seed, a handoff and a restore carry stubs, and never wait for a segment.
+A disk holds only copies of immutable objects, so each of its faults has the same remedy: read the store. A load logs the key's whole contents, so backups apply deltas without I/O.
+
+The costs are that nothing is offloaded while the store is down, that a segment holds one key group and so is often small, and that an append to a cold list reads the list.
+
+## Alternatives
+
+Neither was built. They were rejected on their traffic.
+
+| Option | Why not |
+|---|---|
+| Each holder moves keys to its own disk, and logs nothing | Owners and backups would have different files, and the store none. Every base of a key group would read its cold keys and upload them again: for 180 GB with a tenth of the bases in each snapshot, 1.8 GB/s. A seed would be as large as the whole state |
+| A segment travels inside the delta that creates it | It needs no separate upload or retention. But a barrier would carry megabytes at a time, a compaction would delay checkpoints, and seeds, handoffs and restores would have to move all segments before they end |
+
+## Loading without blocking
+
+The operator stops before a record or a timer whose key is a stub, and the task goes on executing commands, so a rollback never waits for a disk.
+The look-ahead runs only while a load is in progress. A job without cold keys pays one test per record, and the batches grow by themselves: the longer a read takes, the more input queues up behind it.
+A record is applied as soon as it arrives, not kept until its event runs, so nothing has to evict records whose key has moved or expired meanwhile.
+Input continues while a timer waits for its key, because the task already lets events pass due timers of other keys. Timers never pass each other.
+
+A query that finds a stub starts the read and is repeated afterwards, from the check of the serving attempt on. So the existing order of checks (L4) covers cold reads, with no second protocol.
+
+## The policy
+
+- Only an owner can free memory, so each limits itself to its share of `worker.state-memory`. With a limit on the sum alone, a worker without backups would grow until its holders had offloaded all of their own keys.
+- The default leaves room for the loss of a machine. A job with cold keys always sits at its limit, and two workers at 27.5% each would exceed the survivor's capacity of 50%.
+- The input waits when the state has *grown* by an eighth of the limit during an offload. A fixed threshold would pause the input after every promotion, just when queries wait for the replay.
+- Only tasks with at least half of the largest task's hot bytes offload. Proportional shares would make a small stage of busy counters cold.
