@@ -71,7 +71,7 @@ public final class JobBuilder {
     var graph =
         new JobGraph(
             builder.sources.stream().<SourceNode<?>>map(SourceStream::buildNode).toList(),
-            builder.stages.stream().<StageNode<?>>map(Stage::buildNode).toList(),
+            builder.buildStages(),
             builder.sinks,
             builder.tables,
             builder.metrics);
@@ -188,6 +188,19 @@ public final class JobBuilder {
     return sinks.indexOf(sink);
   }
 
+  /**
+   * The generated stages come last, so that an index never becomes the default view by accident.
+   */
+  private List<StageNode<?>> buildStages() {
+    List<StageNode<?>> nodes = new ArrayList<>();
+    List<StageNode<?>> generatedNodes = new ArrayList<>();
+    for (Stage<?> stage : stages) {
+      nodes.add(stage.buildNode(stages.size(), generatedNodes));
+    }
+    nodes.addAll(generatedNodes);
+    return nodes;
+  }
+
   private static void validateGraph(JobGraph graph) {
     if (graph.sources().isEmpty()) {
       throw new IllegalArgumentException("The job has no source. Call readJson or readSource.");
@@ -203,7 +216,9 @@ public final class JobBuilder {
         "source or stage",
         Stream.concat(
                 graph.sources().stream().map(SourceNode::name),
-                graph.stages().stream().map(StageNode::name))
+                graph.stages().stream()
+                    .filter(stage -> stage.servedIndex() == null)
+                    .map(StageNode::name))
             .toList());
     validateNames("sink", graph.sinks().stream().map(SinkNode::name).toList());
     validateNames(
@@ -217,7 +232,10 @@ public final class JobBuilder {
     for (StageNode<?> stage : graph.stages()) {
       validateNames(
           "state of stage '" + stage.name() + "'",
-          stage.states().stream().map(StateDescriptor::name).toList());
+          stage.states().stream()
+              .limit(stage.states().size() - stage.indexes().size())
+              .map(StateDescriptor::name)
+              .toList());
     }
   }
 

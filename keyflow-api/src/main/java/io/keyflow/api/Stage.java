@@ -8,6 +8,7 @@ import io.keyflow.api.function.ParameterizedViewFunction;
 import io.keyflow.api.function.TimerFunction;
 import io.keyflow.api.function.ViewFunction;
 import io.keyflow.api.graph.Edge;
+import io.keyflow.api.graph.IndexNode;
 import io.keyflow.api.graph.InputOrigins;
 import io.keyflow.api.graph.PagedState;
 import io.keyflow.api.graph.ParameterizedView;
@@ -16,6 +17,8 @@ import io.keyflow.api.graph.StageContext;
 import io.keyflow.api.graph.StageInput;
 import io.keyflow.api.graph.StageNode;
 import io.keyflow.api.graph.View;
+import io.keyflow.api.index.IndexEntry;
+import io.keyflow.api.index.IndexFunction;
 import io.keyflow.api.state.ListStateDescriptor;
 import io.keyflow.api.state.MapStateDescriptor;
 import io.keyflow.api.state.SortedMapStateDescriptor;
@@ -26,6 +29,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.OptionalInt;
 import java.util.function.BiFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -42,6 +46,7 @@ public final class Stage<O> extends EventStream<O> {
   private final List<StateDescriptor> states = new ArrayList<>();
   private final List<View<?>> views = new ArrayList<>();
   private final List<Edge<O, ?>> outputs = new ArrayList<>();
+  private final List<IndexStage<?, ?>> indexes = new ArrayList<>();
   private @Nullable Duration timeToLive;
   private LatePolicy latePolicy = LatePolicy.PROCESS;
   private FailurePolicy failurePolicy = FailurePolicy.HOLD;
@@ -159,6 +164,34 @@ public final class Stage<O> extends EventStream<O> {
     return this;
   }
 
+  /**
+   * Adds an index of this stage's keys: a view called {@code indexName} that is queried by an
+   * {@linkplain IndexEntry#indexedValue indexed value}, and returns the number of its keys and
+   * ordered pages of them. The index follows every change and expiry of the state.
+   *
+   * <p>Any other job may have another {@code function}. So after each change of the job, the index
+   * refuses reads until it has been compared with every key.
+   *
+   * @param sortKeyCodec of a type that can be the key of a {@link SortedMapStateDescriptor}
+   */
+  public <S, V> Stage<O> withIndex(
+      String indexName, Codec<S> sortKeyCodec, Codec<V> valueCodec, IndexFunction<S, V> function) {
+    return addIndex(indexName, OptionalInt.empty(), sortKeyCodec, valueCodec, function);
+  }
+
+  /**
+   * Adds an index that stays readable through each change of the job that keeps its {@code version}
+   * and its types. Change {@code version} whenever {@code function} gives other results.
+   */
+  public <S, V> Stage<O> withIndex(
+      String indexName,
+      int version,
+      Codec<S> sortKeyCodec,
+      Codec<V> valueCodec,
+      IndexFunction<S, V> function) {
+    return addIndex(indexName, OptionalInt.of(version), sortKeyCodec, valueCodec, function);
+  }
+
   @Override
   List<StreamOrigin<?, O>> getOrigins() {
     return StreamOrigin.ofNode(outputs, name, listSources());
@@ -178,7 +211,11 @@ public final class Stage<O> extends EventStream<O> {
     inputs.add(new StageInput<>(codec, function, describeOrigins(List.of()), inputName));
   }
 
-  StageNode<O> buildNode() {
+  /**
+   * Returns this stage's node, and appends the generated stages of its indexes to {@code
+   * generatedStages}, which follow the job's own {@code declaredStageCount} stages.
+   */
+  StageNode<O> buildNode(int declaredStageCount, List<StageNode<?>> generatedStages) {
     if ((timerFunction instanceof WindowFunction || latePolicy != LatePolicy.PROCESS)
         && !hasEventTime()) {
       throw new IllegalArgumentException(
@@ -193,8 +230,42 @@ public final class Stage<O> extends EventStream<O> {
     if (timerFunction instanceof WindowFunction<?, ?> windows) {
       windows.setOrigins(guardedInputs.getFirst().origins());
     }
+    List<StateDescriptor> allStates = new ArrayList<>(states);
+    List<Edge<O, ?>> allOutputs = new ArrayList<>(outputs);
+    for (IndexStage<?, ?> index : indexes) {
+      allStates.add(index.getIndex().createEntryState());
+      allOutputs.add(IndexStage.createEdge(declaredStageCount + generatedStages.size()));
+      generatedStages.add(index.buildNode(name, describeOrigins(List.copyOf(getOrigins()))));
+    }
     return new StageNode<>(
-        name, guardedInputs, timerFunction, states, views, timeToLive, failurePolicy, outputs);
+        name,
+        guardedInputs,
+        timerFunction,
+        allStates,
+        views,
+        timeToLive,
+        failurePolicy,
+        allOutputs,
+        indexes.stream().<IndexNode<?, ?>>map(IndexStage::getIndex).toList(),
+        null);
+  }
+
+  private <S, V> Stage<O> addIndex(
+      String indexName,
+      OptionalInt version,
+      Codec<S> sortKeyCodec,
+      Codec<V> valueCodec,
+      IndexFunction<S, V> function) {
+    if (indexes.size() == IndexNode.MAX_COUNT) {
+      throw new IllegalArgumentException(
+          "Index '%s' exceeds the limit of %d indexes of stage '%s'"
+              .formatted(indexName, IndexNode.MAX_COUNT, name));
+    }
+    indexes.add(
+        new IndexStage<>(
+            new IndexNode<>(
+                indexName, version, sortKeyCodec, valueCodec, function, indexes.size())));
+    return this;
   }
 
   private void checkDeclared(String viewName, StateDescriptor descriptor) {

@@ -32,7 +32,7 @@ public final class ParcelTrackingJob implements Job {
   private static final Totals NO_SCANS = new Totals(0, 0, Long.MIN_VALUE, -1);
   private static final ValueStateDescriptor<Totals> TOTALS =
       new ValueStateDescriptor<>("totals", Codecs.of(Totals.class));
-  private static final ValueStateDescriptor<StoredScan> LATEST =
+  static final ValueStateDescriptor<StoredScan> LATEST =
       new ValueStateDescriptor<>("latest", Codecs.of(StoredScan.class));
   private static final ListStateDescriptor<StoredScan> HISTORY =
       new ListStateDescriptor<>("history", Codecs.of(StoredScan.class), 32);

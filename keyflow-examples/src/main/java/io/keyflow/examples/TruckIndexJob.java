@@ -2,67 +2,61 @@ package io.keyflow.examples;
 
 import io.keyflow.api.Job;
 import io.keyflow.api.JobBuilder;
+import io.keyflow.api.SourceStream;
 import io.keyflow.api.codec.Codecs;
 import io.keyflow.api.function.KeyedContext;
+import io.keyflow.api.index.IndexEntry;
 import io.keyflow.api.state.ListStateDescriptor;
-import io.keyflow.api.state.MapStateDescriptor;
+import io.keyflow.api.state.StateReader;
 import io.keyflow.api.state.ValueStateDescriptor;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Answers "which parcels are on truck T" from an index that is keyed by truck. The view {@code
- * count} is their number, {@code parcels} pages through them with their loading times, and {@code
- * changes} pages through the truck's log.
+ * Answers "which parcels are on truck T, in the order of their loading" from the index {@code
+ * parcels}. The view {@code log} pages through all loadings of a truck.
  */
 public final class TruckIndexJob implements Job {
   /** A parcel is put on a truck, or is unloaded if {@code truckId} is absent. */
-  public record Loading(String parcelId, @Nullable String truckId, long eventTime) {}
+  public record Loading(
+      String parcelId, @Nullable String truckId, long eventTime, @Nullable String destination) {}
 
-  /** An item of the {@code changes} view. */
-  public record TruckChange(String truckId, String parcelId, boolean loaded, long eventTime) {}
+  /** What the index shows of a parcel, besides its ID and its loading time. */
+  public record Cargo(@Nullable String destination) {}
 
-  private static final int PAGE_SIZE = 500;
+  private static final int LOG_PAGE_SIZE = 500;
   private static final ValueStateDescriptor<Loading> LATEST =
       new ValueStateDescriptor<>("latest", Codecs.of(Loading.class));
-  private static final MapStateDescriptor<String, Long> PARCELS =
-      new MapStateDescriptor<>("parcels", Codecs.STRING, Codecs.LONG);
-  private static final ListStateDescriptor<TruckChange> CHANGES =
-      new ListStateDescriptor<>("changes", Codecs.of(TruckChange.class), 1_000_000);
+  private static final ListStateDescriptor<Loading> LOG =
+      new ListStateDescriptor<>("log", Codecs.of(Loading.class), 1_000_000);
 
   @Override
   public void define(JobBuilder job) {
-    job.readJson("loadings", Loading.class)
+    SourceStream<Loading> loadings = job.readJson("loadings", Loading.class);
+    loadings
         .keyBy(Loading.class, Loading::parcelId)
         .process("parcels", TruckIndexJob::moveParcel)
         .withState(LATEST)
-        .keyBy(TruckChange.class, TruckChange::truckId)
-        .process("trucks", TruckIndexJob::applyChange)
-        .withState(PARCELS, CHANGES)
-        .withView("count", Codecs.INT, truck -> truck.get(PARCELS).size())
-        .withPagedView("parcels", PARCELS, PAGE_SIZE)
-        .withPagedView("changes", CHANGES, PAGE_SIZE);
+        .withView("loading", LATEST)
+        .withIndex("parcels", Codecs.LONG, Codecs.of(Cargo.class), TruckIndexJob::findTruck);
+    loadings
+        .filter(loading -> loading.truckId() != null)
+        .keyBy(Loading.class, loading -> Objects.requireNonNull(loading.truckId()))
+        .<Void>process("logs", (loading, truck) -> truck.get(LOG).add(loading))
+        .withState(LOG)
+        .withPagedView("log", LOG, LOG_PAGE_SIZE);
   }
 
-  private static void moveParcel(Loading loading, KeyedContext<TruckChange> parcel) {
-    Loading previous = parcel.get(LATEST).get();
-    if (previous != null && previous.eventTime() > loading.eventTime()) {
-      return;
+  private static void moveParcel(Loading loading, KeyedContext<Void> parcel) {
+    if (loading.eventTime() >= parcel.get(LATEST).getOrDefault(loading).eventTime()) {
+      parcel.get(LATEST).set(loading);
     }
-    if (previous != null && previous.truckId() != null) {
-      parcel.emit(new TruckChange(previous.truckId(), parcel.getKey(), false, loading.eventTime()));
-    }
-    if (loading.truckId() != null) {
-      parcel.emit(new TruckChange(loading.truckId(), parcel.getKey(), true, loading.eventTime()));
-    }
-    parcel.get(LATEST).set(loading);
   }
 
-  private static void applyChange(TruckChange change, KeyedContext<Void> truck) {
-    if (change.loaded()) {
-      truck.get(PARCELS).put(change.parcelId(), change.eventTime());
-    } else {
-      truck.get(PARCELS).remove(change.parcelId());
-    }
-    truck.get(CHANGES).add(change);
+  private static @Nullable IndexEntry<Long, Cargo> findTruck(StateReader parcel) {
+    Loading latest = parcel.get(LATEST).get();
+    return latest == null || latest.truckId() == null
+        ? null
+        : new IndexEntry<>(latest.truckId(), latest.eventTime(), new Cargo(latest.destination()));
   }
 }

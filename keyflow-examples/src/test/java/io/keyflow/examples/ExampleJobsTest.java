@@ -201,22 +201,43 @@ class ExampleJobsTest {
       }
       harness.sendRecord("loadings", loading.formatted(7, "B", 2));
 
-      assertThat(harness.queryJson("count", "A")).contains("499");
+      assertThat(harness.queryJson("parcels", "A").orElseThrow()).startsWith("{\"size\":499,");
       assertThat(harness.queryJson("parcels", "B"))
           .contains(
               """
-              {"size":1,"first":true,"next_cursor":null,"items":[{"key":"p7","value":2}]}""");
+              {"size":1,"first":true,"next_cursor":null,"items":\
+              [{"key":"p7","sort_key":2,"value":{}}]}""");
+      harness.sendRecord("loadings", loading.formatted(7, "A", 0));
       String cursor =
           harness
-              .queryJson("changes", "A")
+              .queryJson("log", "A")
               .orElseThrow()
               .replaceFirst(".*\"next_cursor\":\"(\\w+)\".*", "$1");
-      assertThat(harness.queryJson("changes", "A", cursor))
+      assertThat(harness.queryJson("log", "A", cursor))
           .contains(
               """
               {"size":501,"first":false,"next_cursor":null,"items":\
-              [{"truck_id":"A","parcel_id":"p7","loaded":false,"event_time":2}]}""");
+              [{"parcel_id":"p7","truck_id":"A","event_time":0}]}""");
+      assertThat(harness.queryJson("parcels", "B")).as("after an older loading").isPresent();
       assertThat(harness.queryJson("parcels", "C")).isEmpty();
+    }
+  }
+
+  @Test
+  void facilityIndexListsParcelsByTheirLatestScan() {
+    try (var harness = new JobHarness(new ParcelFacilityJob())) {
+      sendScans(
+          harness,
+          formatScan("a", 1, 10, "YYC"),
+          formatScan("b", 2, 20, "YYC"),
+          formatScan("a", 3, 30, "YVR"),
+          formatScan("b", 4, 5, "YVR"));
+
+      assertThat(harness.queryJson("facility", "YYC"))
+          .contains(
+              """
+              {"size":1,"first":true,"next_cursor":null,"items":\
+              [{"key":"b","sort_key":20,"value":{"status":"ARRIVED"}}]}""");
     }
   }
 

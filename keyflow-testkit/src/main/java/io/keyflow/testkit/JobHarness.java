@@ -319,11 +319,14 @@ public final class JobHarness implements AutoCloseable {
   /** Like {@link #restoreCheckpoint(HarnessCheckpoint)}, and may drop stages and states. */
   public void restoreCheckpoint(HarnessCheckpoint checkpoint, Removals removals) {
     schema = compareWith(checkpoint, removals).requireSchema();
+    List<String> addedStages = schema.listStagesAbsentFrom(checkpoint.schema);
     for (int index = 0; index < stages.size(); index++) {
       StageRunner<?> stage = stages.get(index);
       stage.restoreSnapshot(
           schema.stages().get(index),
-          checkpoint.blocksByStage.get(stage.getName()),
+          addedStages.contains(stage.getName())
+              ? null
+              : checkpoint.blocksByStage.get(stage.getName()),
           checkpoint.filledIndexesByStage.getOrDefault(stage.getName(), List.of()));
     }
     sourceWatermarks.replaceAll(

@@ -126,11 +126,9 @@ final class StageRunner<O> implements AutoCloseable {
           Optional.of(new String(viewReader.getJsonArray(), 0, viewReader.getJsonLength(), UTF_8));
       case ABSENT -> Optional.empty();
       case TOO_LARGE -> throw new IllegalStateException("The harness sets no size limit");
-      case NOT_OWNED, BUSY, COLD ->
-          throw new IllegalStateException(
-              operator.getIndexes().isReadable()
-                  ? "The harness is closed"
-                  : "The index is not filled, since an index function has failed");
+      case UNFILLED ->
+          throw new IllegalStateException("The index is not filled, since its function has failed");
+      case NOT_OWNED, BUSY, COLD -> throw new IllegalStateException("The harness is closed");
     };
   }
 

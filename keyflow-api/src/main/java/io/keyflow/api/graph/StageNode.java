@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
  * A keyed stage that emits events of type {@code O}.
  *
  * @param inputs one or two inputs; several edges may lead to each
- * @param states the declared states; a state's index in this list identifies it in stored data
+ * @param states the declared states, and then the generated state of each index
  * @param timeToLive a key's state expires this long, in source time, after its last write; null for
  *     never
  * @param indexes those of this stage's keys. The last {@code outputs} lead to their generated

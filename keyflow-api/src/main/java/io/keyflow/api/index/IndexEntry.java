@@ -7,7 +7,7 @@ import static java.util.Objects.requireNonNull;
  *
  * @param indexedValue what clients look up, such as a facility
  * @param sortKey orders the keys of one indexed value. Keys with equal sort keys are in the order
- *     of their code points
+ *     of {@link String#compareTo}
  * @param value the fields that a page shows of the key
  */
 public record IndexEntry<S, V>(String indexedValue, S sortKey, V value) {

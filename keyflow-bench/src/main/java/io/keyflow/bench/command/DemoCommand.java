@@ -8,6 +8,7 @@ import io.keyflow.bench.load.LoadClock;
 import io.keyflow.bench.load.LoadGenerator;
 import io.keyflow.bench.report.Interval;
 import io.keyflow.bench.report.LoadRecord;
+import io.keyflow.bench.workload.GeneratedScanContent;
 import io.keyflow.bench.workload.Shard;
 import io.keyflow.bench.workload.Workload;
 import io.keyflow.cli.Subcommand;
@@ -27,6 +28,7 @@ import picocli.CommandLine.Option;
     name = "demo",
     description = "Runs the parcel job on a temporary local cluster with generated scans.")
 public final class DemoCommand implements Subcommand {
+  private static final String JOB_CLASS_NAME = "io.keyflow.examples.ParcelFacilityJob";
   private static final int PARCEL_COUNT = 5_000;
   private static final int SCANS_PER_SECOND = 1_000;
 
@@ -40,6 +42,7 @@ public final class DemoCommand implements Subcommand {
 
   @Override
   public Integer call() throws IOException, InterruptedException {
+    clusterOptions.settings.putIfAbsent("job.class-name", JOB_CLASS_NAME);
     var workload =
         new Workload(
             ThreadLocalRandom.current().nextInt(Integer.MAX_VALUE),
@@ -91,6 +94,10 @@ public final class DemoCommand implements Subcommand {
           curl -L http://%5$s/v1/state/history/%4$s
           redis-cli -c -p %6$d GET %4$s
 
+        List the parcels at a facility, oldest first
+          curl -L 'http://%5$s/v1/state/facility/%9$s?limit=5'
+          redis-cli -c -p %6$d HGET %9$s 'facility?limit=5&order=desc'
+
         Watch the cluster
           bin/keyflow status --dir %3$s
           http://%5$s/ (the dashboard)
@@ -108,6 +115,7 @@ public final class DemoCommand implements Subcommand {
         coordinator.httpAddress(),
         coordinator.getAddress().port(),
         worker.pid(),
-        worker.name());
+        worker.name(),
+        GeneratedScanContent.formatFacility(0));
   }
 }

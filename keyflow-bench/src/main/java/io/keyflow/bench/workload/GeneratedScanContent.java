@@ -122,7 +122,7 @@ public final class GeneratedScanContent implements ScanContent {
     return MIN_SERIAL_NUMBER + Integer.toUnsignedLong(parcelIndex * 0x9E3779B1);
   }
 
-  private static String formatFacility(int facilityIndex) {
+  public static String formatFacility(int facilityIndex) {
     int indexInCity = facilityIndex / CITIES.size();
     return CITIES.get(facilityIndex % CITIES.size())
         + "-"

@@ -1,5 +1,6 @@
 package io.keyflow.operators.index;
 
+import io.keyflow.operators.StageOperator;
 import io.keyflow.state.store.KeyScanner;
 import io.keyflow.state.store.KeyedStore;
 import java.util.BitSet;
@@ -28,11 +29,11 @@ final class ExpirySweep {
   private long budgetEntries;
   private long budgetMillis;
 
-  ExpirySweep(KeyedStore store, BitSet keyGroups) {
+  ExpirySweep(StageOperator<?> operator, KeyedStore store, BitSet keyGroups) {
     this.store = store;
     this.keyGroups = keyGroups;
     scanner = store.createKeyScanner();
-    cursor = new KeyCursor(store);
+    cursor = new KeyCursor(operator, store);
   }
 
   /** Makes the sweep visit all key groups again, without a limit on its rate. */
@@ -44,7 +45,9 @@ final class ExpirySweep {
   /** Removes one key or lists one key group. Returns false if there is nothing to do now. */
   boolean runStep(long nowMillis) {
     if (cursor.hasKey()) {
-      cursor.beginTransaction();
+      if (!cursor.tryBeginTransaction()) {
+        return false;
+      }
       cursor.removeKey();
       budgetEntries += ENTRIES_PER_REMOVAL;
       return true;

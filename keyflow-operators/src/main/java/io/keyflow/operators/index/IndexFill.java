@@ -34,7 +34,7 @@ final class IndexFill {
     this.stageName = stageName;
     this.operator = operator;
     scanner = store.createKeyScanner();
-    cursor = new KeyCursor(store);
+    cursor = new KeyCursor(operator, store);
     unfilledKeyGroups = (BitSet) keyGroups.clone();
   }
 
@@ -69,7 +69,9 @@ final class IndexFill {
 
   private boolean tryFillKey() {
     FunctionCaller<?> caller = operator.getCaller();
-    cursor.beginTransaction();
+    if (!cursor.tryBeginTransaction()) {
+      return false;
+    }
     isInCall = true;
     @Nullable Throwable failure = caller.updateIndexes();
     isInCall = false;

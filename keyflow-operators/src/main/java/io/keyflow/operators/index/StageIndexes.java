@@ -39,7 +39,7 @@ public final class StageIndexes {
             .stream().map(index -> createDefinitionId(index, schema, jobFingerprint)).toList();
     isReadable = served == null;
     fill = new IndexFill(stage.name(), operator, store, new BitSet());
-    sweep = new ExpirySweep(store, new BitSet());
+    sweep = new ExpirySweep(operator, store, new BitSet());
   }
 
   /**
@@ -67,7 +67,7 @@ public final class StageIndexes {
   /** Must precede the steps of a primary stage whenever its key groups may have been replaced. */
   public void startEpoch(BitSet keyGroups, BitSet unfilledKeyGroups) {
     fill = new IndexFill(stage.name(), operator, store, unfilledKeyGroups);
-    sweep = new ExpirySweep(store, keyGroups);
+    sweep = new ExpirySweep(operator, store, keyGroups);
   }
 
   /** Returns a view that the steps change. */

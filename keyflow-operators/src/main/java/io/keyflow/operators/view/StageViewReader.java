@@ -88,7 +88,7 @@ public final class StageViewReader implements ViewReader, StateReader {
       Map<String, String> parameters) {
     View<?> view = views.get(viewIndex);
     if (!indexes.isReadable()) {
-      return Result.BUSY;
+      return Result.UNFILLED;
     }
     KeyReader.Result result;
     try {

@@ -24,13 +24,15 @@ public interface ViewReader {
     ABSENT,
     /** The operator does not hold the key group. Never report this as "not found" (Q1). */
     NOT_OWNED,
+    /** The view is an index that may still lack keys (Q7). */
+    UNFILLED,
     /** The state that the view reads, or its JSON, exceeds the size limit. */
     TOO_LARGE,
     /** The key is on disk. Load {@link #getColdAddress}, and read again with that record. */
     COLD,
     /**
-     * The writer was stalled in the middle of an update, the key has restored events to apply, or
-     * the view is an index that is being filled. The query can be retried.
+     * The writer was stalled in the middle of an update, or the key has restored events to apply.
+     * The query can be retried.
      */
     BUSY
   }

@@ -35,6 +35,7 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import tools.jackson.core.type.TypeReference;
+import tools.jackson.databind.JsonNode;
 
 /**
  * Runs each example on real processes while nodes are killed, and compares it with an oracle that
@@ -157,32 +158,32 @@ class ExampleJobsIT {
         var _ = producer.send(new ProducerRecord<>("loadings", loading.getBytes(UTF_8)));
       }
       var count = new AtomicInteger();
+      var view =
+          client.getView("parcels", new TypeReference<Page<Page.IndexItem<Long, JsonNode>>>() {});
       var _ =
-          client
-              .getView("count", Integer.class)
-              .subscribe("T", answer -> answer.getValue().ifPresent(count::set));
+          view.subscribe("T", answer -> answer.getValue().map(Page::size).ifPresent(count::set));
       await().atMost(CommittedOutput.WAIT_TIMEOUT).until(() -> count.get() == parcelIds.size());
       cluster.getAdmin().waitForNewCheckpoint();
       cluster.getAdmin().waitForNewCheckpoint();
-      var view = client.getView("parcels", new TypeReference<Page<Page.Entry<String, Long>>>() {});
       var page = view.get("T", CommittedOutput.WAIT_TIMEOUT).getValue().orElseThrow();
-      assertThat(page.items()).hasSizeBetween(500, 700);
+      assertThat(page.items()).hasSize(100);
 
       LocalCluster processes = cluster.getProcesses();
       processes.killNode(
           processes.getAdminClient().getJson("/v1/locations/T").get("worker").asString());
 
-      List<String> readIds = new ArrayList<>();
+      List<String> readIds =
+          new ArrayList<>(page.items().stream().map(Page.IndexItem::key).toList());
       while (page.nextCursor() != null) {
         page =
             view.withCursor(page.nextCursor())
                 .get("T", CommittedOutput.WAIT_TIMEOUT)
                 .getValue()
                 .orElseThrow();
-        assertThat(page.first()).isEqualTo(readIds.isEmpty());
+        assertThat(page.first()).as("the cursor survives the recovery").isFalse();
         page.items().forEach(entry -> readIds.add(entry.key()));
       }
-      assertThat(readIds.stream().sorted().toList()).isEqualTo(parcelIds);
+      assertThat(readIds).isEqualTo(parcelIds);
     }
   }
 

@@ -38,6 +38,13 @@ class DemoIT {
 
       assertThat(runKeyflow("get", "--dir", clusterDirectory, parcelId).assertSuccess())
           .contains(parcelId, "scan_count");
+      assertThat(outputFile).content().contains("/v1/state/facility/");
+      String parcel = runKeyflow("get", "--dir", clusterDirectory, parcelId).assertSuccess();
+      String facility = parcel.replaceFirst("(?s).*\"facility\":\"([^\"]+)\".*", "$1");
+      assertThat(
+              runKeyflow("get", "--dir", clusterDirectory, "--view", "facility", facility)
+                  .assertSuccess())
+          .contains("sort_key");
       for (var coordinator : ClusterFile.readFrom(clusterDirectory).createAccess().coordinators()) {
         assertThat(runKeyflow("status", "--cluster", coordinator).assertSuccess())
             .contains("worker-0");

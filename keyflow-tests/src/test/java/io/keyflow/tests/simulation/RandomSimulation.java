@@ -1,6 +1,7 @@
 package io.keyflow.tests.simulation;
 
 import io.keyflow.tests.simulation.check.DeploymentChecker;
+import io.keyflow.tests.simulation.check.IndexChecker;
 import io.keyflow.tests.simulation.check.ReplicationCase;
 import io.keyflow.tests.simulation.check.TimeChecker;
 import io.keyflow.tests.simulation.cluster.ClusterDriver;
@@ -39,6 +40,9 @@ public record RandomSimulation(long seed, int workerCount) {
   /** For a billion seeds from this one, most keys are cold, and the workers' disks fail too. */
   public static final int FIRST_COLD_SEED = 2_000_000_000;
 
+  /** From this seed on, a billion runs have indexes, and three in four of them deployments. */
+  public static final long FIRST_INDEX_SEED = 3_000_000_000L;
+
   private static final Duration FAULT_PERIOD = Duration.ofSeconds(10);
 
   /** What one or several runs have exercised. */
@@ -58,9 +62,10 @@ public record RandomSimulation(long seed, int workerCount) {
       long simulatedSeconds,
       Map<ReplicationCase, Long> replicationCounts,
       Map<TimeChecker.Case, Long> timeCounts,
-      Map<DeploymentChecker.Case, Long> deploymentCounts) {
+      Map<DeploymentChecker.Case, Long> deploymentCounts,
+      Map<IndexChecker.Case, Long> indexCounts) {
     static final Coverage NONE =
-        new Coverage(0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, Map.of(), Map.of(), Map.of());
+        new Coverage(0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, Map.of(), Map.of(), Map.of(), Map.of());
 
     Coverage add(Coverage other) {
       return new Coverage(
@@ -79,7 +84,8 @@ public record RandomSimulation(long seed, int workerCount) {
           simulatedSeconds + other.simulatedSeconds,
           addCounts(replicationCounts, other.replicationCounts),
           addCounts(timeCounts, other.timeCounts),
-          addCounts(deploymentCounts, other.deploymentCounts));
+          addCounts(deploymentCounts, other.deploymentCounts),
+          addCounts(indexCounts, other.indexCounts));
     }
 
     private static <K> Map<K, Long> addCounts(Map<K, Long> left, Map<K, Long> right) {
@@ -114,7 +120,7 @@ public record RandomSimulation(long seed, int workerCount) {
       if (seed % 11 > 8) {
         schedule.startMemberChanges();
       }
-      if (hasColdKeys() ? seed / 3 % 3 == 0 : seed >= FIRST_DEPLOYMENT_SEED) {
+      if (hasDeployments()) {
         schedule.startDeployments();
       }
       if (hasColdKeys() && events.drawBoolean(0.7)) {
@@ -149,7 +155,8 @@ public record RandomSimulation(long seed, int workerCount) {
           TimeUnit.NANOSECONDS.toSeconds(events.getNowNanos()),
           cluster.getReplicationChecker().getCaseCounts(),
           cluster.getTimeChecker().getCaseCounts(),
-          cluster.getDeploymentChecker().getCaseCounts());
+          cluster.getDeploymentChecker().getCaseCounts(),
+          cluster.getIndexChecker().getCaseCounts());
     } catch (RuntimeException | AssertionError e) {
       throw new AssertionError(
           "Seed %d (worker count argument %d) failed: %s"
@@ -158,8 +165,19 @@ public record RandomSimulation(long seed, int workerCount) {
     }
   }
 
+  private boolean hasDeployments() {
+    if (hasIndexes()) {
+      return seed % 4 != 0;
+    }
+    return hasColdKeys() ? seed / 3 % 3 == 0 : seed >= FIRST_DEPLOYMENT_SEED;
+  }
+
   private boolean hasColdKeys() {
     return seed >= FIRST_COLD_SEED && seed - FIRST_COLD_SEED < 1_000_000_000;
+  }
+
+  private boolean hasIndexes() {
+    return seed / 1_000_000_000 == FIRST_INDEX_SEED / 1_000_000_000;
   }
 
   private boolean hasFrequentMoves() {
@@ -215,7 +233,11 @@ public record RandomSimulation(long seed, int workerCount) {
         random.nextInt(1, 4),
         random.nextInt(1, Math.max(5, workerCount)),
         new JobShape(
-            random.nextBoolean(), random.nextBoolean(), random.nextBoolean(), seed % 17 < 9),
+            random.nextBoolean(),
+            random.nextBoolean(),
+            random.nextBoolean(),
+            seed % 17 < 9,
+            hasIndexes()),
         settings,
         seed % 7 < 3);
   }

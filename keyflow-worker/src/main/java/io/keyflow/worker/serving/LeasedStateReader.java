@@ -10,6 +10,7 @@ import io.keyflow.query.backend.InputPosition;
 import io.keyflow.query.backend.InvalidReadException;
 import io.keyflow.query.backend.ReadOptions;
 import io.keyflow.query.backend.ReadPendingException;
+import io.keyflow.query.backend.ReadRefusedException;
 import io.keyflow.query.backend.ReadResult;
 import io.keyflow.query.backend.ReadSizeExceededException;
 import io.keyflow.state.UnsavedChange;
@@ -295,6 +296,13 @@ final class LeasedStateReader implements BackendReader {
       case ABSENT ->
           result.setAbsent(
               ownership.attempt(), reader.getVersion(), serving.computeLagMillis(readUpToNanos));
+      case UNFILLED -> {
+        if (!isStillServing(route, ownership, keyGroup)) {
+          return false;
+        }
+        throw new ReadRefusedException(
+            "The index is being filled from the state. If this lasts, the workers' logs name the key for which its function fails.");
+      }
       case TOO_LARGE -> throw new ReadSizeExceededException();
       case NOT_OWNED, BUSY, COLD -> {
         return false;

@@ -3,6 +3,7 @@ package io.keyflow.tests.simulation.check;
 import static java.util.stream.Collectors.toCollection;
 
 import io.keyflow.api.connector.CheckpointStore;
+import io.keyflow.api.graph.IndexNode;
 import io.keyflow.checkpoint.ManifestStore;
 import io.keyflow.checkpoint.Savepoints;
 import io.keyflow.checkpoint.SegmentDirectory;
@@ -60,10 +61,12 @@ public final class CheckpointChecker {
       CheckpointStore store,
       InputProducer producer,
       TimeChecker timeChecker,
-      DeploymentChecker deployments) {
+      DeploymentChecker deployments,
+      IndexChecker indexes) {
     this.events = events;
     this.timeChecker = timeChecker;
-    this.contentChecker = new CheckpointContentChecker(events, store, producer, deployments);
+    this.contentChecker =
+        new CheckpointContentChecker(events, store, producer, deployments, indexes);
   }
 
   public int getCompletedCount() {
@@ -94,7 +97,11 @@ public final class CheckpointChecker {
   public void checkSavepoint(CheckpointStore location, long checkpointId) {
     var _ =
         new CheckpointContentChecker(
-                events, location, contentChecker.producer(), contentChecker.deployments())
+                events,
+                location,
+                contentChecker.producer(),
+                contentChecker.deployments(),
+                new IndexChecker(events, contentChecker.deployments()))
             .checkContent(Savepoints.MANIFEST_NAME, checkpointId);
     savepointCount++;
   }
@@ -267,7 +274,7 @@ public final class CheckpointChecker {
               && previous.getSourceTimeMillis() == Long.MIN_VALUE;
       events.checkInvariant(
           isInitial
-              || (previous.getStage().equals(AuditStage.NAME) && hasJobChangedSinceCheckpoint)
+              || (isRemovableStage(previous.getStage()) && hasJobChangedSinceCheckpoint)
               || watermarks.stream()
                   .anyMatch(
                       next ->
@@ -276,6 +283,10 @@ public final class CheckpointChecker {
                               && next.getSourceTimeMillis() >= previous.getSourceTimeMillis()),
           () -> "K6: the watermarks %s followed %s".formatted(watermarks, previous));
     }
+  }
+
+  private static boolean isRemovableStage(String name) {
+    return name.equals(AuditStage.NAME) || IndexNode.isGeneratedName(name);
   }
 
   private void checkCompletion(CompletedCheckpoint checkpoint, long previousId) {

@@ -17,6 +17,7 @@ import io.keyflow.routing.KeyGroupRange;
 import io.keyflow.state.DetachedKeyGroup;
 import io.keyflow.tests.simulation.workload.AuditStage;
 import io.keyflow.tests.simulation.workload.CountingJob;
+import io.keyflow.tests.simulation.workload.IndexedStages;
 import io.keyflow.tests.simulation.workload.InputEvent;
 import io.keyflow.tests.simulation.workload.InputProducer;
 import io.keyflow.tests.simulation.workload.TimeoutStages;
@@ -41,7 +42,8 @@ record CheckpointContentChecker(
     EventQueue events,
     CheckpointStore store,
     InputProducer producer,
-    DeploymentChecker deployments) {
+    DeploymentChecker deployments,
+    IndexChecker indexes) {
   /** A checkpoint that has passed the comparison. */
   record Result(Manifest manifest, CheckpointContent content, List<JsonNode> timeoutEntries) {}
 
@@ -69,8 +71,15 @@ record CheckpointContentChecker(
       Set<InputEvent> heldRecords = Set.copyOf(heldEvents);
       Map<String, Set<InputEvent>> heldEventsByStage = new HashMap<>();
       List<JsonNode> timeoutEntries = new ArrayList<>();
-      for (StageSchema stage :
-          JobSchema.fromBytes(manifest.getJob().getSchema().toByteArray()).stages()) {
+      JobSchema schema = JobSchema.fromBytes(manifest.getJob().getSchema().toByteArray());
+      if (schema.findStage(IndexedStages.TRACKING_STAGE).isPresent()) {
+        indexes.checkCheckpoint(
+            manifest, name -> readEntries(reader, schema.findStage(name).orElseThrow()));
+      }
+      for (StageSchema stage : schema.stages()) {
+        if (IndexChecker.ownsStage(stage.name())) {
+          continue;
+        }
         if (stage.name().equals(TimeoutStages.TIMEOUT_STAGE)
             || stage.name().equals(TimeoutStages.LOG_STAGE)) {
           timeoutEntries.addAll(readEntries(reader, stage));

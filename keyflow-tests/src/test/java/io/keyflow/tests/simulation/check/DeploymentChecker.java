@@ -97,6 +97,20 @@ public final class DeploymentChecker {
     }
   }
 
+  JobRevision getRevision(long attempt) {
+    return attempts.get(attempt).revision();
+  }
+
+  /** Returns the job that has taken a checkpoint. The manifest of a restored one names another. */
+  JobRevision getOriginRevision(long checkpointId) {
+    int jobIndex = originsByCheckpoint.get(checkpointId).jobIndex();
+    return attempts.values().stream()
+        .filter(attempt -> attempt.jobIndex() == jobIndex)
+        .map(AttemptStart::revision)
+        .findFirst()
+        .orElse(JobRevision.CONFIGURED);
+  }
+
   public void checkAnswer(long attempt, int answeringRevision) {
     int expected = attempts.get(attempt).revision().number();
     events.checkInvariant(

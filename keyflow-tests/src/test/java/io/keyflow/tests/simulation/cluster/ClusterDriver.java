@@ -85,6 +85,7 @@ public record ClusterDriver(SimulatedCluster cluster) {
     waitForCheckpoint();
     waitUntil(
         () -> "a checkpoint without timeouts", () -> !cluster.getTimeChecker().hasPendingTimers());
+    waitUntil(() -> "filled indexes without expired keys", cluster.getIndexChecker()::isSettled);
     Set<InputEvent> expectedOutput = producer.computeExpectedOutput();
     long expectedRejectedCount = producer.countMalformedRecords(producer.getEndOffsets());
     Set<InputEvent> output = cluster.getOutputChecker().getPublishedEvents();

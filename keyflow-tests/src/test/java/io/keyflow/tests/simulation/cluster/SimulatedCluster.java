@@ -7,10 +7,12 @@ import io.keyflow.runtime.events.EventLog;
 import io.keyflow.tests.simulation.check.AnswerChecker;
 import io.keyflow.tests.simulation.check.CheckpointChecker;
 import io.keyflow.tests.simulation.check.DeploymentChecker;
+import io.keyflow.tests.simulation.check.IndexChecker;
 import io.keyflow.tests.simulation.check.OutputChecker;
 import io.keyflow.tests.simulation.check.ReplicationChecker;
 import io.keyflow.tests.simulation.check.TimeChecker;
 import io.keyflow.tests.simulation.workload.CountingJob;
+import io.keyflow.tests.simulation.workload.IndexedStages;
 import io.keyflow.tests.simulation.workload.InputEvent;
 import io.keyflow.tests.simulation.workload.InputProducer;
 import io.keyflow.testsupport.connector.SimulatedSink;
@@ -51,6 +53,7 @@ public final class SimulatedCluster implements AutoCloseable {
   private final SimulatedSink auditSink;
   private final InputProducer producer;
   private final DeploymentChecker deploymentChecker;
+  private final IndexChecker indexChecker;
   private final CheckpointChecker checkpointChecker;
   private final TimeChecker timeChecker;
   private final AnswerChecker answerChecker;
@@ -90,9 +93,15 @@ public final class SimulatedCluster implements AutoCloseable {
     timeChecker = new TimeChecker(events, producer, sections.source().maxTimerDelay());
     auditSink = new SimulatedSink(events);
     deploymentChecker = new DeploymentChecker(events, producer, auditSink);
+    indexChecker = new IndexChecker(events, deploymentChecker);
     checkpointChecker =
         new CheckpointChecker(
-            events, store.createFaultFreeView(), producer, timeChecker, deploymentChecker);
+            events,
+            store.createFaultFreeView(),
+            producer,
+            timeChecker,
+            deploymentChecker,
+            indexChecker);
     answerChecker = new AnswerChecker(events, producer, sections.source());
     outputChecker =
         new OutputChecker(events, sink, checkpointChecker::isDurable, deploymentChecker);
@@ -126,6 +135,21 @@ public final class SimulatedCluster implements AutoCloseable {
                 .probeKey(
                     events.drawElement(spec.job().getStageNames()),
                     events.drawElement(producer.getKeys())));
+    if (spec.job().hasIndexes()) {
+      events.scheduleRepeatedly(() -> events.drawMillis(1, 50), this::probeIndex);
+      addEventListener(
+          (_, type) -> {
+            if (type.startsWith("attempt_") || type.equals("key_groups_acquired")) {
+              events.schedule(Duration.ZERO, this::probeIndex);
+            }
+          });
+    }
+  }
+
+  private void probeIndex() {
+    for (SimulatedWorker worker : workers.values()) {
+      IndexedStages.COUNT_VALUES.forEach(worker::probeIndex);
+    }
   }
 
   public EventQueue getEvents() {
@@ -171,6 +195,10 @@ public final class SimulatedCluster implements AutoCloseable {
 
   public DeploymentChecker getDeploymentChecker() {
     return deploymentChecker;
+  }
+
+  public IndexChecker getIndexChecker() {
+    return indexChecker;
   }
 
   public InputProducer getProducer() {

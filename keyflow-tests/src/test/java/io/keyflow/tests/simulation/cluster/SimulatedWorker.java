@@ -10,6 +10,7 @@ import io.keyflow.protocol.NodeAddress;
 import io.keyflow.protocol.manifest.JobDescriptor;
 import io.keyflow.query.backend.BackendReader;
 import io.keyflow.query.backend.ReadPendingException;
+import io.keyflow.query.backend.ReadRefusedException;
 import io.keyflow.query.backend.ReadResult;
 import io.keyflow.query.backend.WitnessedLease;
 import io.keyflow.routing.Endpoint;
@@ -19,6 +20,7 @@ import io.keyflow.runtime.config.NodeConfig;
 import io.keyflow.runtime.config.Settings;
 import io.keyflow.tests.simulation.check.AnswerChecker;
 import io.keyflow.tests.simulation.workload.CountingJob;
+import io.keyflow.tests.simulation.workload.IndexedStages;
 import io.keyflow.tests.simulation.workload.InputEvent;
 import io.keyflow.tests.simulation.workload.JobRevision;
 import io.keyflow.tests.simulation.workload.JobRevision.Defect;
@@ -39,6 +41,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Consumer;
+import tools.jackson.databind.json.JsonMapper;
 
 /** One production worker process, with faults that act inside its job's code. */
 public final class SimulatedWorker {
@@ -298,6 +301,34 @@ public final class SimulatedWorker {
       isProbing = true;
       probe.accept(probeReader);
       isProbing = false;
+    }
+  }
+
+  /**
+   * Checks this worker's answer for a value of {@link IndexedStages#COUNT_INDEX}, if it has one.
+   */
+  void probeIndex(String value) {
+    List<String> viewNames = controller.getQueryBackend().getViewNames();
+    int viewIndex = viewNames.indexOf(IndexedStages.COUNT_INDEX);
+    if (viewIndex < 0 || !process.isAlive() || hasClockStoppedDuringLease()) {
+      return;
+    }
+    byte[] key = value.getBytes(UTF_8);
+    var result = new ReadResult();
+    probeReader.selectViews(viewNames);
+    boolean isAnswered;
+    try {
+      isAnswered = probeReader.read(viewIndex, KeyGroups.getKeyGroup(key), key, key.length, result);
+    } catch (ReadRefusedException | ReadPendingException _) {
+      isAnswered = false; // The index is being filled, or the value is cold.
+    }
+    if (isAnswered) {
+      cluster
+          .getIndexChecker()
+          .checkAnswer(
+              result.getAttempt(),
+              value,
+              JsonMapper.shared().readTree(result.getJson(), 0, result.getJsonLength()));
     }
   }
 

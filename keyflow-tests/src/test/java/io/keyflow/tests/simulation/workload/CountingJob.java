@@ -108,6 +108,10 @@ public record CountingJob(
           .keyBy(InputEvent.class, InputEvent::key)
           .process("history-keys", (_, _) -> {});
     }
+    if (shape.hasIndexes()) {
+      IndexedStages.addCountIndex(keys, revision, TOTALS);
+      IndexedStages.addTrackingStage(events, revision, trueClock);
+    }
     if (revision.audit() == JobRevision.Audit.LAST) {
       AuditStage.addStage(events, revision);
     }
