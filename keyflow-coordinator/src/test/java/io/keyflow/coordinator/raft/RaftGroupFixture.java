@@ -8,6 +8,7 @@ import io.keyflow.protocol.NodeAddress;
 import io.keyflow.routing.Endpoint;
 import io.keyflow.runtime.security.NodeSecurity;
 import java.io.IOException;
+import java.net.DatagramSocket;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.nio.file.Files;
@@ -17,7 +18,9 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.Queue;
 import java.util.Random;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.stream.Stream;
@@ -27,6 +30,7 @@ import org.junit.jupiter.api.io.TempDir;
 
 /** Starts real Ratis members on loopback, and records the values that they have committed. */
 abstract class RaftGroupFixture {
+  private static final Queue<DatagramSocket> RESERVATIONS = new ConcurrentLinkedQueue<>();
   static final Duration TIMEOUT = Duration.ofSeconds(60);
 
   /** Many election timeouts: without the gate, a leader is elected within this time. */
@@ -187,14 +191,17 @@ abstract class RaftGroupFixture {
     return new Random()
         .ints(2_000, 7_000)
         .distinct()
-        .filter(RaftGroupFixture::isPortFree)
+        .filter(RaftGroupFixture::tryReservePort)
         .limit(count)
         .mapToObj(port -> new Endpoint("127.0.0.1", port))
         .toList();
   }
 
-  private static boolean isPortFree(int port) {
-    try (var _ = new ServerSocket(port, 1, InetAddress.getLoopbackAddress())) {
+  /** The UDP port of that number keeps other test processes away while a member is stopped. */
+  private static boolean tryReservePort(int port) {
+    try {
+      RESERVATIONS.add(new DatagramSocket(port, InetAddress.getLoopbackAddress()));
+      new ServerSocket(port, 1, InetAddress.getLoopbackAddress()).close();
       return true;
     } catch (IOException _) {
       return false;
