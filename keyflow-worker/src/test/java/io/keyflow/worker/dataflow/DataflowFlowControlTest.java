@@ -32,9 +32,14 @@ class DataflowFlowControlTest {
       appendEvents(cluster, EVENT_COUNT);
       cluster.advanceMillis(10_000);
 
+      // The sources compete for the same queues, so only their sum is independent of the schedule.
+      assertThat(
+              cluster.workers.stream()
+                  .mapToLong(worker -> worker.dataflow.sampleStatistics().getSourceRecordCount())
+                  .sum())
+          .isLessThan(3500);
       for (TestWorker worker : cluster.workers) {
         assertThat(worker.dataflow.sampleStatistics().getBufferedBytes()).isBetween(1L, 4 * 8192L);
-        assertThat(worker.dataflow.sampleStatistics().getSourceRecordCount()).isLessThan(1000);
         assertThat(worker.dataflow.sampleStatistics().getUnreachableIncarnationsList()).isEmpty();
         assertThat(worker.dataflow.getLagMillis()).isGreaterThan(9000);
       }
