@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.keyflow.client.router.Envelope;
 import io.keyflow.client.router.QueryListener;
+import io.keyflow.routing.InputPosition;
 import io.keyflow.routing.KeyGroups;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -131,8 +132,11 @@ public final class StateView<T> {
 
   /** Like {@link #after(String, int, long)}, for a partition with a name, such as a file. */
   public StateView<T> after(String source, String partition, long offset) {
+    encodeText("partition", partition);
     return new StateView<>(
-        client, selector.addOption("after", source + ":" + partition + ":" + offset), valueDecoder);
+        client,
+        selector.addOption("after", new InputPosition(source, partition, offset).toString()),
+        valueDecoder);
   }
 
   /**

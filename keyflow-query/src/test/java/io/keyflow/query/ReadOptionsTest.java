@@ -2,8 +2,8 @@ package io.keyflow.query;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.keyflow.query.backend.InputPosition;
 import io.keyflow.query.backend.ReadOptions;
+import io.keyflow.routing.InputPosition;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;

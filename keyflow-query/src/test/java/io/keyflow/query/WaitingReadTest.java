@@ -70,7 +70,8 @@ class WaitingReadTest {
     String options = "?after=s:0:1&timeout_ms=" + timeoutMillis;
 
     assertThat(connection.executeCommand("HGET", "w", options))
-        .isEqualTo("-TRYAGAIN The read has waited in vain for the test's condition. Retry.");
+        .isEqualTo(
+            "-TRYAGAIN The read has timed out while waiting for the test's condition. Retry.");
     try (var http = new RawConnection(node.getAddress().getHttpEndpoint())) {
       assertThat(http.executeHttp("GET /v1/state/length/w" + options))
           .startsWith("HTTP/1.1 503")
@@ -78,7 +79,7 @@ class WaitingReadTest {
     }
     acceptUnorderedReplies(connection);
     assertThat(connection.executeCommand("KF.GET", "w", options, "cluster")).startsWith(":");
-    assertThat(connection.readReply()).contains("-PENDING The read has waited in vain");
+    assertThat(connection.readReply()).contains("-PENDING The read has timed out while waiting");
   }
 
   @Test
@@ -120,7 +121,7 @@ class WaitingReadTest {
             () ->
                 connection
                     .executeCommand("HGET", "w", "?isolation=saved&timeout_ms=20")
-                    .contains("in vain"));
+                    .contains("timed out"));
   }
 
   @Test

@@ -29,6 +29,7 @@ import io.keyflow.operators.record.KeyedFunctionException;
 import io.keyflow.operators.record.RecordMetadata;
 import io.keyflow.operators.record.SourceRecordProcessor;
 import io.keyflow.operators.table.TableRows;
+import io.keyflow.routing.InputPosition;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -60,6 +61,7 @@ public final class JobHarness implements AutoCloseable {
   private final List<StageRunner<?>> stages = new ArrayList<>();
   private final Map<String, Long> sourceWatermarks = new HashMap<>();
   private final Map<String, TableRows<?>> tables = new HashMap<>();
+  private final Map<String, Long> lastOffsetsBySource = new HashMap<>();
   private JobSchema schema;
   private long timeMillis = START_TIME.toEpochMilli();
   private long nextOffset;
@@ -220,16 +222,32 @@ public final class JobHarness implements AutoCloseable {
     return queryJson(viewName, key, Map.of("cursor", cursor));
   }
 
+  /** Returns the position of the latest record of a source, as a query's {@code after} names it. */
+  public String getLastPosition(String sourceName) {
+    Long offset = lastOffsetsBySource.get(sourceName);
+    if (offset == null) {
+      throw new IllegalArgumentException("No record has been sent to the source " + sourceName);
+    }
+    return new InputPosition(sourceName, "0", offset).toString();
+  }
+
   /**
-   * Queries a view with {@code parameters}, which may include a paged view's {@code cursor}.
+   * Queries a view with {@code parameters}, which may include a paged view's {@code cursor}, {@code
+   * after} and {@code isolation}. A saved read returns the live value, as a worker does once the
+   * next checkpoint is saved.
    *
    * @throws IllegalArgumentException with the message that a client gets, if one is invalid
+   * @throws IllegalStateException if a worker would wait until its timeout, because the record that
+   *     {@code after} names has not been sent or is held
    */
   public Optional<String> queryJson(String viewName, String key, Map<String, String> parameters) {
-    for (StageRunner<?> stage : stages) {
+    for (int stageIndex = 0; stageIndex < stages.size(); stageIndex++) {
+      StageRunner<?> stage = stages.get(stageIndex);
       int viewIndex = stage.findViewIndex(viewName);
       if (viewIndex >= 0) {
-        return stage.readView(viewIndex, encodeUtf8(key), parameters);
+        var conditions = new ReadConditions(graph, stages, lastOffsetsBySource);
+        return stage.readView(
+            viewIndex, encodeUtf8(key), conditions.checkAndRemove(stageIndex, parameters));
       }
     }
     throw createUnknownNameError("view", viewName, graph.getViewNames());
@@ -357,6 +375,7 @@ public final class JobHarness implements AutoCloseable {
             maxRecordBytes,
             (event, metadata) -> router.routeEvent(event, source.outputs(), metadata));
     var metadata = new RecordMetadata();
+    lastOffsetsBySource.put(source.name(), nextOffset);
     metadata.set(
         Math.min(timestamp, timeMillis), timeMillis, graph.sources().indexOf(source), nextOffset++);
     String rejectionCause;

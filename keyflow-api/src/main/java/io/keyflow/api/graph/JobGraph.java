@@ -2,6 +2,7 @@ package io.keyflow.api.graph;
 
 import io.keyflow.api.metrics.JobMetric;
 import io.keyflow.codec.JobRecords;
+import java.util.BitSet;
 import java.util.List;
 
 /**
@@ -35,8 +36,31 @@ public record JobGraph(
     return stages.stream().flatMap(stage -> stage.views().stream()).map(View::name).toList();
   }
 
+  /** Returns the names of the sources whose records can reach the stage with {@code stageIndex}. */
+  public List<String> listSourceNames(int stageIndex) {
+    return sources.stream()
+        .filter(source -> findReachedStages(source.outputs(), new BitSet()).get(stageIndex))
+        .map(SourceNode::name)
+        .toList();
+  }
+
+  /** Returns whether the output of one stage can reach another. */
+  public boolean isUpstream(int stageIndex, int laterStageIndex) {
+    return findReachedStages(stages.get(stageIndex).outputs(), new BitSet()).get(laterStageIndex);
+  }
+
   /** Returns the signatures of this process's records whose Jackson creators the codecs ignore. */
   public static List<String> listRecordsWithCreators() {
     return JobRecords.listSignatures();
+  }
+
+  private BitSet findReachedStages(List<? extends Edge<?, ?>> edges, BitSet reached) {
+    for (Edge<?, ?> edge : edges) {
+      if (edge instanceof KeyedEdge<?, ?> keyed && !reached.get(keyed.stageIndex())) {
+        reached.set(keyed.stageIndex());
+        var _ = findReachedStages(stages.get(keyed.stageIndex()).outputs(), reached);
+      }
+    }
+    return reached;
   }
 }

@@ -46,10 +46,12 @@ public interface QueryTransport {
     void onRefusal(NodeStatus status);
 
     /** The worker refuses this read alone, for example because its wait has timed out. */
-    void onPending(String cause);
+    default void onPending(String cause) {
+      onFailure(cause, true);
+    }
 
     /** The read waits on the worker, which replies to later ones first. This is not its reply. */
-    void onWaiting();
+    default void onWaiting() {}
   }
 
   /** Receives a node's current status, then at most one change. */

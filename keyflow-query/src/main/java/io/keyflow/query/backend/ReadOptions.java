@@ -1,5 +1,6 @@
 package io.keyflow.query.backend;
 
+import io.keyflow.routing.InputPosition;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;

@@ -11,7 +11,7 @@ public interface ReadWait {
    */
   @Nullable CompletableFuture<?> findPendingChange();
 
-  /** Completes the sentence "The read has waited in vain for ...". */
+  /** Completes the sentence "The read has timed out while waiting for ...". */
   String describeCondition();
 
   /**

@@ -3,9 +3,9 @@ package io.keyflow.query.execution;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import io.keyflow.query.backend.InputPosition;
 import io.keyflow.query.backend.InvalidReadException;
 import io.keyflow.query.backend.ReadOptions;
+import io.keyflow.routing.InputPosition;
 import io.netty.buffer.ByteBuf;
 import io.netty.handler.codec.http.QueryStringDecoder;
 import java.nio.ByteBuffer;
@@ -116,18 +116,13 @@ final class ReadOptionsParser {
     }
   }
 
-  /** A source's name has no colon, but a file's name may. */
   private static InputPosition parsePosition(String text) {
-    int sourceEnd = text.indexOf(':');
-    int partitionEnd = text.lastIndexOf(':');
-    long offset = parseNumber(text.substring(partitionEnd + 1));
-    if (sourceEnd < 1 || partitionEnd < sourceEnd + 2 || offset < 0) {
-      throw new InvalidReadException(
-          "after is %s; expected SOURCE:PARTITION:OFFSET with an offset of at least 0."
-              .formatted(quote(text)));
-    }
-    return new InputPosition(
-        text.substring(0, sourceEnd), text.substring(sourceEnd + 1, partitionEnd), offset);
+    return InputPosition.parse(text)
+        .orElseThrow(
+            () ->
+                new InvalidReadException(
+                    "after is %s; expected SOURCE:PARTITION:OFFSET with an offset of at least 0."
+                        .formatted(quote(text))));
   }
 
   private static boolean parseIsolation(String text) {

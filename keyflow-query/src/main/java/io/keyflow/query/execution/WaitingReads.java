@@ -74,7 +74,7 @@ final class WaitingReads {
     read.query.setWait(wait);
     long remainingNanos = read.startNanos + getTimeoutNanos(read) - System.nanoTime();
     if (remainingNanos <= 0) {
-      refuseRead(read);
+      refuseRead(read, "timed out");
     } else if (!tryChangeCharge(read, WaitBudget.estimateBytes(read.query, wait))) {
       finishRead(read, BUDGET_REFUSAL);
     } else {
@@ -168,7 +168,7 @@ final class WaitingReads {
     for (Read read : List.copyOf(requireNonNull(readsByChange.remove(change)))) {
       read.waitSet = null;
       if (hasFailed) {
-        refuseRead(read);
+        refuseRead(read, "failed");
       } else if (!read.hasEnded) {
         checkWait(read);
       }
@@ -200,13 +200,13 @@ final class WaitingReads {
             read.eventLoop);
   }
 
-  private void refuseRead(Read read) {
+  private void refuseRead(Read read, String outcome) {
     finishRead(
         read,
         DeferredResult.ofError(
             Outcome.PENDING,
-            "The read has waited in vain for %s. Retry."
-                .formatted(requireNonNull(read.query.getWait()).describeCondition())));
+            "The read has %s while waiting for %s. Retry."
+                .formatted(outcome, requireNonNull(read.query.getWait()).describeCondition())));
   }
 
   private void finishRead(Read read, DeferredResult refusal) {

@@ -6,13 +6,13 @@ import io.keyflow.operators.call.HeapExhaustion;
 import io.keyflow.operators.view.ViewPrefetcher;
 import io.keyflow.operators.view.ViewReader;
 import io.keyflow.query.backend.BackendReader;
-import io.keyflow.query.backend.InputPosition;
 import io.keyflow.query.backend.InvalidReadException;
 import io.keyflow.query.backend.ReadOptions;
 import io.keyflow.query.backend.ReadPendingException;
 import io.keyflow.query.backend.ReadRefusedException;
 import io.keyflow.query.backend.ReadResult;
 import io.keyflow.query.backend.ReadSizeExceededException;
+import io.keyflow.routing.InputPosition;
 import io.keyflow.state.UnsavedChange;
 import io.keyflow.state.cold.ColdAddress;
 import io.keyflow.state.cold.ColdRecord;
@@ -186,12 +186,7 @@ final class LeasedStateReader implements BackendReader {
       }
       for (int index = 0; index < graph.stages().get(stageIndex).views().size(); index++) {
         routesByView.add(
-            new ViewRoute(
-                views,
-                stageIndex,
-                index,
-                readers,
-                StageSources.listSourceNames(graph, stageIndex)));
+            new ViewRoute(views, stageIndex, index, readers, graph.listSourceNames(stageIndex)));
       }
     }
     return new JobRoutes(views, routesByView, new ViewPrefetcher());

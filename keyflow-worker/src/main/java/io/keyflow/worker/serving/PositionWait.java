@@ -1,7 +1,7 @@
 package io.keyflow.worker.serving;
 
-import io.keyflow.query.backend.InputPosition;
 import io.keyflow.query.backend.ReadWait;
+import io.keyflow.routing.InputPosition;
 import io.keyflow.worker.task.SplitCatalog;
 import io.keyflow.worker.task.keyed.AppliedOffsets;
 import io.keyflow.worker.task.keyed.AppliedOffsets.Snapshot;

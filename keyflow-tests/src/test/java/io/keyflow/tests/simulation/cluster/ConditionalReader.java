@@ -4,11 +4,11 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.keyflow.operators.view.KeyHeldException;
 import io.keyflow.query.backend.BackendReader;
-import io.keyflow.query.backend.InputPosition;
 import io.keyflow.query.backend.ReadOptions;
 import io.keyflow.query.backend.ReadPendingException;
 import io.keyflow.query.backend.ReadResult;
 import io.keyflow.query.backend.ReadWait;
+import io.keyflow.routing.InputPosition;
 import io.keyflow.routing.KeyGroups;
 import io.keyflow.tests.simulation.check.AnswerChecker;
 import io.keyflow.tests.simulation.check.CheckpointContent;
