@@ -1,5 +1,6 @@
 package io.keyflow.connectors.store;
 
+import java.util.concurrent.ConcurrentHashMap;
 import static java.util.Objects.requireNonNull;
 
 import io.keyflow.api.connector.CheckpointStore;
@@ -30,12 +31,13 @@ import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A store in a directory that every node can access. An upload is written below {@code .uploads},
+ * A store in a directory that every node can access. An upload is written to a hidden file,
  * forced to disk and renamed, so an object is either absent or complete.
  *
  * <p>Thread ownership: thread-safe, also across processes.
  */
 public final class FileSystemStore implements CheckpointStore {
+  /** Where releases up to 0.2.1 write their uploads. */
   private static final String UPLOAD_DIRECTORY_NAME = ".uploads";
   private static final Duration ABANDONED_UPLOAD_AGE = Duration.ofMinutes(10);
 
@@ -46,7 +48,7 @@ public final class FileSystemStore implements CheckpointStore {
   private final Path uploadDirectory;
   private final AtomicLong writtenBytes = new AtomicLong();
   private final LongSupplier nanoClock;
-  private volatile Map<Path, UploadState> statesByUpload = Map.of();
+  private final Map<Path, UploadState> statesByUpload = new ConcurrentHashMap<>();
   private volatile boolean isWriter;
 
   /** The directory is created by the first write. */
@@ -64,7 +66,7 @@ public final class FileSystemStore implements CheckpointStore {
   public ObjectUpload createObject(String name) throws IOException {
     isWriter = true;
     return new FileUpload(
-        rootDirectory, uploadDirectory, resolveName(name), writtenBytes::addAndGet);
+        rootDirectory, resolveName(name), writtenBytes::addAndGet);
   }
 
   @Override
@@ -84,7 +86,7 @@ public final class FileSystemStore implements CheckpointStore {
 
   /**
    * Returns a single page. An instance that has written also deletes the uploads of crashed
-   * processes.
+   * processes that it finds.
    */
   @Override
   public ObjectPage listObjects(String prefix, @Nullable String pageToken) throws IOException {
@@ -92,23 +94,33 @@ public final class FileSystemStore implements CheckpointStore {
     Path startDirectory =
         separatorIndex < 0 ? rootDirectory : resolveName(prefix.substring(0, separatorIndex));
     List<ObjectInfo> objects = new ArrayList<>();
+    Map<Path, BasicFileAttributes> uploads = new HashMap<>();
     listFiles(startDirectory)
         .forEach(
             (file, attributes) -> {
               String name =
                   rootDirectory.relativize(file).toString().replace(File.separatorChar, '/');
-              if (name.startsWith(prefix) && !file.startsWith(uploadDirectory)) {
+              if (String.valueOf(file.getFileName()).startsWith(FileUpload.NAME_PREFIX)
+                  || file.startsWith(uploadDirectory)) {
+                uploads.put(file, attributes);
+              } else if (name.startsWith(prefix)) {
                 objects.add(new ObjectInfo(name, attributes.size()));
               }
             });
     objects.sort(Comparator.comparing(ObjectInfo::name));
-    deleteAbandonedUploads();
+    if (isWriter) {
+ deleteAbandonedUploads(startDirectory, uploads);
+}
     return new ObjectPage(objects, null);
   }
 
   @Override
   public void deleteObject(String name) throws IOException {
-    Path path = resolveName(name);
+    deleteFile(rootDirectory, resolveName(name));
+  }
+
+  static void deleteFile(Path rootDirectory, Path file) throws IOException {
+    Path path = file;
     try {
       while (!path.equals(rootDirectory)) {
         Files.deleteIfExists(path);
@@ -140,25 +152,26 @@ public final class FileSystemStore implements CheckpointStore {
    * Deleting an upload that is still in progress is safe: its commit fails. The age is measured
    * with the monotonic clock, because wall clocks of nodes and file servers can differ.
    */
-  private void deleteAbandonedUploads() throws IOException {
-    if (!isWriter || !Files.isWritable(uploadDirectory)) {
-      return;
-    }
+  private void deleteAbandonedUploads(Path directory, Map<Path, BasicFileAttributes> uploads)
+      throws IOException {
+    statesByUpload
+        .keySet()
+        .removeIf(file -> file.startsWith(directory) && !uploads.containsKey(file));
     long nowNanos = nanoClock.getAsLong();
-    Map<Path, UploadState> states = new HashMap<>();
-    for (var upload : listFiles(uploadDirectory).entrySet()) {
+    for (var upload : uploads.entrySet()) {
+      Path file = upload.getKey();
       BasicFileAttributes attributes = upload.getValue();
-      UploadState state = statesByUpload.get(upload.getKey());
+      UploadState state = statesByUpload.get(file);
       if (state == null
           || state.sizeBytes() != attributes.size()
           || !state.modificationTime().equals(attributes.lastModifiedTime())) {
-        state = new UploadState(attributes.size(), attributes.lastModifiedTime(), nowNanos);
-      } else if (nowNanos - state.observationNanos() > ABANDONED_UPLOAD_AGE.toNanos()) {
-        Files.deleteIfExists(upload.getKey());
+        statesByUpload.put(
+            file, new UploadState(attributes.size(), attributes.lastModifiedTime(), nowNanos));
+      } else if (nowNanos - state.observationNanos() > ABANDONED_UPLOAD_AGE.toNanos()
+          && Files.isWritable(requireNonNull(file.getParent()))) {
+        deleteFile(rootDirectory, file);
       }
-      states.put(upload.getKey(), state);
     }
-    statesByUpload = states;
   }
 
   /** Lists recursively, and omits files and directories that are deleted concurrently. */

@@ -14,9 +14,15 @@ import java.nio.file.StandardOpenOption;
 import java.util.UUID;
 import java.util.function.LongConsumer;
 
-/** Writes a temporary file, and commits it with fsync, an atomic rename and directory fsyncs. */
+/**
+ * Writes a temporary file, and commits it with fsync, an atomic rename and directory fsyncs. The
+ * file is beside its target, because Linux runs one rename between directories at a time in a whole
+ * file system.
+ */
 final class FileUpload implements ObjectUpload {
-  private static final int MAX_RENAME_ATTEMPT_COUNT = 10;
+  static final String NAME_PREFIX = ".upload-";
+
+  private static final int MAX_CREATE_ATTEMPT_COUNT = 10;
 
   /** Bounds the direct buffer that the JDK caches per thread for heap array I/O. */
   static final int MAX_TRANSFER_BYTES = 256 * 1024;
@@ -30,17 +36,17 @@ final class FileUpload implements ObjectUpload {
   private final FileChannel channel;
   private final LongConsumer progressListener;
   private long unforcedBytes;
+  private boolean isRenamed;
 
   FileUpload(
-      Path rootDirectory, Path uploadDirectory, Path targetFile, LongConsumer progressListener)
+      Path rootDirectory, Path targetFile, LongConsumer progressListener)
       throws IOException {
-    createDirectoryDurably(uploadDirectory);
+    createDirectoryDurably(rootDirectory);
     this.rootDirectory = rootDirectory;
-    this.temporaryFile = uploadDirectory.resolve(UUID.randomUUID().toString());
+    this.temporaryFile = targetFile.resolveSibling(NAME_PREFIX + UUID.randomUUID());
     this.targetFile = targetFile;
     this.progressListener = progressListener;
-    this.channel =
-        FileChannel.open(temporaryFile, StandardOpenOption.CREATE_NEW, StandardOpenOption.WRITE);
+    this.channel = createFile(temporaryFile);
   }
 
   @Override
@@ -63,7 +69,8 @@ final class FileUpload implements ObjectUpload {
   public void commit() throws IOException {
     channel.force(true);
     channel.close();
-    renameToTarget();
+    Files.move(temporaryFile, targetFile, StandardCopyOption.ATOMIC_MOVE);
+    isRenamed = true;
     // Another process can have created a directory of this path without having forced it yet.
     Path directory = targetFile;
     do {
@@ -75,18 +82,19 @@ final class FileUpload implements ObjectUpload {
   @Override
   public void close() throws IOException {
     channel.close();
-    Files.deleteIfExists(temporaryFile);
+    if (!isRenamed) {
+      FileSystemStore.deleteFile(rootDirectory, temporaryFile);
+    }
   }
 
   /** Retries because a concurrent deletion removes directories that are empty. */
-  private void renameToTarget() throws IOException {
+  private static FileChannel createFile(Path file) throws IOException {
     for (int attemptCount = 1; ; attemptCount++) {
       try {
-        Files.createDirectories(requireNonNull(targetFile.getParent()));
-        Files.move(temporaryFile, targetFile, StandardCopyOption.ATOMIC_MOVE);
-        return;
+        Files.createDirectories(requireNonNull(file.getParent()));
+        return FileChannel.open(file, StandardOpenOption.CREATE_NEW, StandardOpenOption.WRITE);
       } catch (NoSuchFileException e) {
-        if (attemptCount == MAX_RENAME_ATTEMPT_COUNT) {
+        if (attemptCount == MAX_CREATE_ATTEMPT_COUNT) {
           throw e;
         }
       }

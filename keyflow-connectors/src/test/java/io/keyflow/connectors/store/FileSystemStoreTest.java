@@ -50,7 +50,7 @@ class FileSystemStoreTest extends CheckpointStoreContract {
             .map(event -> rootDirectory.relativize(Path.of(event.getString("path"))).toString())
             .toList();
     assertThat(forcedPaths).hasSize(4).endsWith("a/b", "a", "");
-    assertThat(forcedPaths.getFirst()).startsWith(".uploads/");
+    assertThat(forcedPaths.getFirst()).startsWith("a/b/.upload-");
   }
 
   @Test
@@ -59,10 +59,13 @@ class FileSystemStoreTest extends CheckpointStoreContract {
     var writer = new FileSystemStore(rootDirectory, nowNanos::get);
     try (ObjectUpload activeUpload = writer.createObject("active")) {
       Path active;
-      try (Stream<Path> uploads = Files.list(rootDirectory.resolve(".uploads"))) {
+      try (Stream<Path> uploads = Files.list(rootDirectory)) {
         active = uploads.findFirst().orElseThrow();
       }
-      Path abandoned = Files.createFile(rootDirectory.resolve(".uploads/abandoned"));
+      Path abandoned =
+          Files.createFile(Files.createDirectory(rootDirectory.resolve("a")).resolve(".upload-1"));
+      Path ofOldRelease =
+          Files.createFile(Files.createDirectory(rootDirectory.resolve(".uploads")).resolve("1"));
 
       for (int minute = 0; minute <= 11; minute++) {
         assertThat(abandoned).exists();
@@ -72,7 +75,8 @@ class FileSystemStoreTest extends CheckpointStoreContract {
         assertThat(writer.listAllObjects("")).isEmpty();
       }
 
-      assertThat(abandoned).doesNotExist();
+      assertThat(abandoned.getParent()).doesNotExist();
+      assertThat(ofOldRelease).doesNotExist();
       activeUpload.commit();
     }
     assertThat(listNames("")).containsExactly("active");

@@ -55,7 +55,7 @@ class SavepointTargetTest {
   @Test
   void deletesNothingInARefusedTarget() throws IOException {
     openStore(directory + "/used").writeObject("notes", new byte[1]);
-    Path oldFile = Files.createFile(directory.resolve("used/.uploads/old"));
+    Path oldFile = Files.createFile(directory.resolve("used/.upload-old"));
     Files.setLastModifiedTime(oldFile, FileTime.fromMillis(0));
 
     assertThatThrownBy(() -> checkTarget("used")).hasMessageContaining("is not empty");

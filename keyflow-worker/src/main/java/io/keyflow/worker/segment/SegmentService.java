@@ -1,5 +1,8 @@
 package io.keyflow.worker.segment;
 
+import java.nio.file.NoSuchFileException;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.Map;
 import io.keyflow.api.connector.CheckpointStore;
 import io.keyflow.checkpoint.OwnerRecords;
 import io.keyflow.checkpoint.SegmentDirectory;
@@ -47,6 +50,7 @@ public final class SegmentService implements SegmentStore {
   private final SegmentCache cache;
   private final SegmentReader reader;
   private final Counter writtenBytes;
+  private final Map<String, String> ownerRecordNames = new ConcurrentHashMap<>();
   private volatile SegmentDirectory directory = NO_DIRECTORY;
   private volatile SegmentAnnouncer announcer = (_, _, _, listener) -> listener.run();
   private volatile long nextWriteNanos;
@@ -195,13 +199,31 @@ public final class SegmentService implements SegmentStore {
       throws IOException {
     String name = location.getObjectName(id);
     store.writeObject(name, bytes);
-    if (!new OwnerRecords(store).listRecords().containsKey(location.clusterId())) {
+    if (!hasOwnerRecord(location.clusterId())) {
       store.deleteObject(name);
       throw new IOException(
           "%s has no owner record of cluster %s. Check that this node has the store mounted."
               .formatted(store, location.clusterId()));
     }
     return store.getObjectSize(name);
+  }
+
+  /** A listing costs as much as a write in S3, so it is repeated only for a replaced record. */
+  private boolean hasOwnerRecord(String clusterId) throws IOException {
+    String name = ownerRecordNames.get(clusterId);
+    if (name != null) {
+      try {
+        var _ = store.getObjectSize(name);
+        return true;
+      } catch (NoSuchFileException _) {
+        ownerRecordNames.remove(clusterId);
+      }
+    }
+    List<String> names = new OwnerRecords(store).listRecords().get(clusterId);
+    if (names != null) {
+      ownerRecordNames.put(clusterId, names.getLast());
+    }
+    return names != null;
   }
 
   private void registerCacheMeters(MeterRegistry meters) {

@@ -34,16 +34,19 @@ final class SegmentDriver {
   private static final Logger LOG = LoggerFactory.getLogger(SegmentDriver.class);
   private static final long STEP_NANOS = MILLISECONDS.toNanos(2);
 
-  /** A key group's segment is often small, so the throughput comes from overlapping the writes. */
+  /**
+   * For all tasks of a stage. A key group's segment is often small, so the throughput comes from
+   * overlapping the writes.
+   */
   private static final int MAX_PENDING_COUNT = 32;
 
-  private static final int MAX_COMPACTION_COUNT = MAX_PENDING_COUNT / 2;
+  private static final int MIN_TASK_PENDING_COUNT = 4;
   private static final long MAX_PENDING_BYTES = 16 << 20;
   private static final long MAX_OFFLOAD_BYTES = 4 << 20;
   private static final int MAX_COMPACTION_BYTES = 16 << 20;
 
   /** A larger part of a key group makes fewer segments, but includes more recently changed keys. */
-  private static final int HOT_BYTES_PER_OFFLOADED_BYTE = 3;
+  private static final int HOT_BYTES_PER_OFFLOADED_BYTE = 2;
 
   private static final long MEASUREMENT_INTERVAL_NANOS = MILLISECONDS.toNanos(100);
   private static final long COMPACTION_INTERVAL_NANOS = SECONDS.toNanos(1);
@@ -66,17 +69,15 @@ final class SegmentDriver {
   private static final class PendingSegment {
     final SegmentBuild build;
     final List<SegmentUsage> inputs;
-    final long expectedBytes;
     final long startNanos;
+    long offloadBytes;
     List<CompletableFuture<byte[]>> reads = List.of();
     CompletableFuture<?> awaited = CompletableFuture.completedFuture(true);
     Phase phase = Phase.READING;
 
-    PendingSegment(
-        SegmentBuild build, List<SegmentUsage> inputs, long expectedBytes, long startNanos) {
+    PendingSegment(SegmentBuild build, List<SegmentUsage> inputs, long startNanos) {
       this.build = build;
       this.inputs = inputs;
-      this.expectedBytes = expectedBytes;
       this.startNanos = startNanos;
     }
 
@@ -87,6 +88,7 @@ final class SegmentDriver {
 
   private final LongSupplier nonces;
   private final Runnable wakeUp;
+  private final int maxPendingCount;
   private final KeyedOperator operator;
   private final ColdKeys coldKeys;
   private final SegmentStore segments;
@@ -112,6 +114,7 @@ final class SegmentDriver {
       Runnable wakeUp) {
     this.statistics = statistics;
     this.wakeUp = wakeUp;
+    maxPendingCount = Math.max(MIN_TASK_PENDING_COUNT, MAX_PENDING_COUNT / definition.taskCount());
     this.operator = operator;
     coldKeys = operator.getColdKeys();
     segments = definition.segments();
@@ -135,7 +138,7 @@ final class SegmentDriver {
     if (account != null) {
       account.setSizes(
           statistics.getStateStatistics().stateBytes(), statistics.getColdStatistics().hotBytes());
-      account.setPendingBytes(sumPendingBytes(/* isCompaction= */ false));
+      account.setPendingBytes(sumOffloadBytes());
     }
   }
 
@@ -181,8 +184,7 @@ final class SegmentDriver {
         !pending.isEmpty() && nowNanos - pending.getFirst().startNanos > MAX_WRITE_NANOS;
     account.setCanOffload(!isAboveTarget || (canOffload && !isStalled));
     if (!hasWork && mayBegin) {
-      // Compactions come first, or a lasting offload would let the segments multiply.
-      hasWork = tryBeginCompaction(nowNanos) || (canOffload && tryBeginOffload(account, nowNanos));
+      hasWork = tryBeginSegment(canOffload && account.computeExcessBytes() > 0, nowNanos);
     }
     if (hasWork) {
       return Tasklet.RUN_AGAIN;
@@ -190,55 +192,66 @@ final class SegmentDriver {
     return unmeasuredBytes > 0 ? MEASUREMENT_INTERVAL_NANOS : Tasklet.WAIT_FOR_WAKE_UP;
   }
 
-  private boolean tryBeginOffload(OffloadPolicy.Account policyAccount, long nowNanos) {
-    if (policyAccount.computeExcessBytes() <= 0 || !hasRoom()) {
+  /**
+   * Compactions come first, or a lasting offload would let the segments multiply. They offload too,
+   * which saves a write to the store.
+   */
+  private boolean tryBeginSegment(boolean needsOffload, long nowNanos) {
+    if (pending.size() >= maxPendingCount || sumOffloadBytes() >= MAX_PENDING_BYTES) {
       return false;
     }
-    int keyGroup = coldKeys.selectOffloadKeyGroup();
+    List<SegmentUsage> inputs = planCompaction(nowNanos);
+    if (inputs.isEmpty() && !needsOffload) {
+      return false;
+    }
+    int keyGroup =
+        inputs.isEmpty() ? coldKeys.selectOffloadKeyGroup() : inputs.getFirst().keyGroup();
     if (keyGroup == ColdKeys.NO_KEY_GROUP) {
       nextOffloadNanos = pending.isEmpty() ? nowNanos + RETRY_DELAY_NANOS : nextOffloadNanos;
       return false;
     }
-    long maxBytes =
-        Math.clamp(
-            coldKeys.getHotBytes(keyGroup) / HOT_BYTES_PER_OFFLOADED_BYTE, 1, MAX_OFFLOAD_BYTES);
-    beginSegment(keyGroup, List.of(), maxBytes, nowNanos)
-        .build
-        .addOldestKeys(maxBytes, Long.MAX_VALUE);
-    updatePendingBytes();
+
+    var id = new SegmentId(operator.getLastCheckpointId(), nonces.getAsLong());
+    var segment = new PendingSegment(coldKeys.beginSegment(id, keyGroup), inputs, nowNanos);
+    pending.add(segment);
+    if (needsOffload) {
+      segment.offloadBytes =
+          Math.clamp(
+              coldKeys.getHotBytes(keyGroup) / HOT_BYTES_PER_OFFLOADED_BYTE, 1, MAX_OFFLOAD_BYTES);
+      segment.build.addOldestKeys(segment.offloadBytes, Long.MAX_VALUE);
+      updatePendingBytes();
+    }
+    if (segment.isCompaction()) {
+      segment.reads = inputs.stream().map(segments::readSegment).toList();
+      awaitResult(
+          segment, CompletableFuture.allOf(segment.reads.toArray(CompletableFuture<?>[]::new)));
+    }
     return true;
   }
 
-  private boolean tryBeginCompaction(long nowNanos) {
+  /** Returns the input of the next compaction, or nothing if none should begin now. */
+  private List<SegmentUsage> planCompaction(long nowNanos) {
     if (nowNanos < nextCompactionNanos
         || statistics.getColdStatistics().segmentCount() == 0
-        || !segments.canCompact()
-        || !hasRoom()
-        || pending.stream().filter(PendingSegment::isCompaction).count() >= MAX_COMPACTION_COUNT
-        || sumPendingBytes(/* isCompaction= */ true) >= MAX_PENDING_BYTES) {
-      return false;
+        || !segments.canCompact()) {
+      return List.of();
+    }
+    int compactionCount = 0;
+    long inputBytes = 0;
+    for (PendingSegment segment : pending) {
+      compactionCount += segment.isCompaction() ? 1 : 0;
+      for (SegmentUsage input : segment.inputs) {
+        inputBytes += input.sizeBytes();
+      }
+    }
+    if (compactionCount >= maxPendingCount / 2 || inputBytes >= MAX_PENDING_BYTES) {
+      return List.of();
     }
     List<SegmentUsage> inputs = coldKeys.planCompaction(MAX_COMPACTION_BYTES);
     if (inputs.isEmpty()) {
       nextCompactionNanos = nowNanos + COMPACTION_INTERVAL_NANOS;
-      return false;
     }
-    long inputBytes = inputs.stream().mapToLong(SegmentUsage::sizeBytes).sum();
-    PendingSegment segment =
-        beginSegment(inputs.getFirst().keyGroup(), inputs, inputBytes, nowNanos);
-    segment.reads = inputs.stream().map(segments::readSegment).toList();
-    awaitResult(
-        segment, CompletableFuture.allOf(segment.reads.toArray(CompletableFuture<?>[]::new)));
-    return true;
-  }
-
-  private PendingSegment beginSegment(
-      int keyGroup, List<SegmentUsage> inputs, long expectedBytes, long nowNanos) {
-    var id = new SegmentId(operator.getLastCheckpointId(), nonces.getAsLong());
-    var segment =
-        new PendingSegment(coldKeys.beginSegment(id, keyGroup), inputs, expectedBytes, nowNanos);
-    pending.add(segment);
-    return segment;
+    return inputs;
   }
 
   /** Returns whether a segment can continue without a wait. */
@@ -286,7 +299,7 @@ final class SegmentDriver {
       case WRITING -> segment.phase = Phase.INSTALLING;
       case INSTALLING -> {
         if (!segment.build.continueInstall()) {
-          unmeasuredBytes += segment.isCompaction() ? 1 : segment.expectedBytes;
+          unmeasuredBytes += Math.max(1, segment.offloadBytes);
           segment.phase = Phase.ENDED;
         }
       }
@@ -321,21 +334,16 @@ final class SegmentDriver {
     var _ = result.whenComplete((_, _) -> wakeUp.run());
   }
 
-  private boolean hasRoom() {
-    return pending.size() < MAX_PENDING_COUNT
-        && sumPendingBytes(/* isCompaction= */ false) < MAX_PENDING_BYTES;
-  }
-
   private void updatePendingBytes() {
     if (account != null) {
-      account.setPendingBytes(unmeasuredBytes + sumPendingBytes(/* isCompaction= */ false));
+      account.setPendingBytes(unmeasuredBytes + sumOffloadBytes());
     }
   }
 
-  private long sumPendingBytes(boolean isCompaction) {
+  private long sumOffloadBytes() {
     long sumBytes = 0;
     for (PendingSegment segment : pending) {
-      sumBytes += segment.isCompaction() == isCompaction ? segment.expectedBytes : 0;
+      sumBytes += segment.offloadBytes;
     }
     return sumBytes;
   }
