@@ -1,6 +1,5 @@
 package io.keyflow.connectors.store;
 
-import java.util.concurrent.ConcurrentHashMap;
 import static java.util.Objects.requireNonNull;
 
 import io.keyflow.api.connector.CheckpointStore;
@@ -26,19 +25,21 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A store in a directory that every node can access. An upload is written to a hidden file,
- * forced to disk and renamed, so an object is either absent or complete.
+ * A store in a directory that every node can access. An upload is written to a hidden file, forced
+ * to disk and renamed, so an object is either absent or complete.
  *
  * <p>Thread ownership: thread-safe, also across processes.
  */
 public final class FileSystemStore implements CheckpointStore {
   /** Where releases up to 0.2.1 write their uploads. */
   private static final String UPLOAD_DIRECTORY_NAME = ".uploads";
+
   private static final Duration ABANDONED_UPLOAD_AGE = Duration.ofMinutes(10);
 
   /** An upload's size and modification time, and when this process first saw them. */
@@ -65,8 +66,7 @@ public final class FileSystemStore implements CheckpointStore {
   @Override
   public ObjectUpload createObject(String name) throws IOException {
     isWriter = true;
-    return new FileUpload(
-        rootDirectory, resolveName(name), writtenBytes::addAndGet);
+    return new FileUpload(rootDirectory, resolveName(name), writtenBytes::addAndGet);
   }
 
   @Override
@@ -109,8 +109,8 @@ public final class FileSystemStore implements CheckpointStore {
             });
     objects.sort(Comparator.comparing(ObjectInfo::name));
     if (isWriter) {
- deleteAbandonedUploads(startDirectory, uploads);
-}
+      deleteAbandonedUploads(startDirectory, uploads);
+    }
     return new ObjectPage(objects, null);
   }
 

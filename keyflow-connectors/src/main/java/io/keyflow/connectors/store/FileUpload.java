@@ -38,8 +38,7 @@ final class FileUpload implements ObjectUpload {
   private long unforcedBytes;
   private boolean isRenamed;
 
-  FileUpload(
-      Path rootDirectory, Path targetFile, LongConsumer progressListener)
+  FileUpload(Path rootDirectory, Path targetFile, LongConsumer progressListener)
       throws IOException {
     createDirectoryDurably(rootDirectory);
     this.rootDirectory = rootDirectory;

@@ -1,8 +1,5 @@
 package io.keyflow.worker.segment;
 
-import java.nio.file.NoSuchFileException;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.Map;
 import io.keyflow.api.connector.CheckpointStore;
 import io.keyflow.checkpoint.OwnerRecords;
 import io.keyflow.checkpoint.SegmentDirectory;
@@ -21,9 +18,13 @@ import io.micrometer.core.instrument.FunctionCounter;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.io.IOException;
+import java.nio.file.NoSuchFileException;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -159,21 +160,35 @@ public final class SegmentService implements SegmentStore {
           }
         });
     int sizeBytes = bytes.length;
-    environment.callBlocking(
-        () -> uploadSegment(location, id, bytes),
-        scheduler,
-        _ -> {
-          failedWriteCount = 0;
-          writtenBytes.increment(sizeBytes);
-          announcer.announceSegment(id, keyGroup, sizeBytes, () -> durable.complete(null));
-        },
+    Consumer<Exception> onFailure =
         failure -> {
           if (++failedWriteCount == 1) {
             LOG.warn("Cannot write a segment to checkpoint.uri: {}", failure.toString());
           }
           nextWriteNanos = clock.getElapsedNanos() + BACKOFF.getDelay(failedWriteCount).toNanos();
           durable.completeExceptionally(failure);
-        });
+        };
+    // The check follows the holders' downloads. If an outage of the store has failed those, no
+    // stub may refer to the segment, or a promotion would need the store (M8).
+    Runnable onAnnounced =
+        () ->
+            environment.callBlocking(
+                () -> checkSegment(location, id),
+                scheduler,
+                _ -> {
+                  failedWriteCount = 0;
+                  writtenBytes.increment(sizeBytes);
+                  durable.complete(null);
+                },
+                onFailure);
+    environment.callBlocking(
+        () -> {
+          store.writeObject(location.getObjectName(id), bytes);
+          return true;
+        },
+        scheduler,
+        _ -> announcer.announceSegment(id, keyGroup, sizeBytes, onAnnounced),
+        onFailure);
     return durable.thenCompose(_ -> cached);
   }
 
@@ -195,10 +210,8 @@ public final class SegmentService implements SegmentStore {
    * A write to an unmounted share succeeds, on the local disk (N2). So the segment must be found in
    * a store that has the leader's owner record.
    */
-  private long uploadSegment(SegmentDirectory location, SegmentId id, byte[] bytes)
-      throws IOException {
+  private long checkSegment(SegmentDirectory location, SegmentId id) throws IOException {
     String name = location.getObjectName(id);
-    store.writeObject(name, bytes);
     if (!hasOwnerRecord(location.clusterId())) {
       store.deleteObject(name);
       throw new IOException(

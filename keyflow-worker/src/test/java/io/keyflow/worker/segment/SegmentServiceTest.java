@@ -144,7 +144,23 @@ class SegmentServiceTest {
 
     assertThat(write).isNotDone();
     listeners.getFirst().run();
+    events.runDueEvents();
     assertThat(write).isCompleted();
+  }
+
+  /** M8: the holders' downloads have failed too. */
+  @Test
+  void failsAWriteIfTheStoreIsDownAfterItsAnnouncement() {
+    service.setAnnouncer(
+        (_, _, _, listener) -> {
+          store.getOutage().activateFor(Duration.ofSeconds(5));
+          listener.run();
+        });
+
+    CompletableFuture<?> write = startWrite(new SegmentId(1, 1));
+    runSeconds(1);
+
+    assertThat(write).isCompletedExceptionally();
   }
 
   @Test
