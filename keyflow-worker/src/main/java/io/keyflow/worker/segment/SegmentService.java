@@ -6,6 +6,7 @@ import io.keyflow.checkpoint.SegmentDirectory;
 import io.keyflow.protocol.control.SegmentCacheStatistics;
 import io.keyflow.protocol.control.WaitCondition;
 import io.keyflow.runtime.Backoff;
+import io.keyflow.runtime.BlockingCalls;
 import io.keyflow.runtime.Clock;
 import io.keyflow.runtime.NodeEnvironment;
 import io.keyflow.runtime.Scheduler;
@@ -24,6 +25,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -39,10 +41,13 @@ public final class SegmentService implements SegmentStore {
   private static final SegmentDirectory NO_DIRECTORY = new SegmentDirectory("", 0);
   private static final Backoff BACKOFF = new Backoff(Duration.ofMillis(100), Duration.ofSeconds(2));
 
+  /** For all stages, so that segments take neither the store nor its threads from checkpoints. */
+  private static final int MAX_CONCURRENT_WRITES = 12;
+
   /** After this time, a write no longer waits for this worker's disk. */
   private static final Duration FILE_TIMEOUT = Duration.ofSeconds(1);
 
-  private final NodeEnvironment environment;
+  private final Executor storeExecutor;
   private final Clock clock;
   private final CheckpointStore store;
   private final Scheduler scheduler;
@@ -60,7 +65,7 @@ public final class SegmentService implements SegmentStore {
   private int failedWriteCount;
 
   public SegmentService(NodeEnvironment environment, CheckpointStore store) {
-    this.environment = environment;
+    storeExecutor = new LimitedExecutor(environment.getBlockingExecutor(), MAX_CONCURRENT_WRITES);
     this.store = store;
     clock = environment.getClock();
     nextWriteNanos = clock.getElapsedNanos();
@@ -172,7 +177,8 @@ public final class SegmentService implements SegmentStore {
     // stub may refer to the segment, or a promotion would need the store (M8).
     Runnable onAnnounced =
         () ->
-            environment.callBlocking(
+            BlockingCalls.startCall(
+                storeExecutor,
                 () -> checkSegment(location, id),
                 scheduler,
                 _ -> {
@@ -181,7 +187,8 @@ public final class SegmentService implements SegmentStore {
                   durable.complete(null);
                 },
                 onFailure);
-    environment.callBlocking(
+    BlockingCalls.startCall(
+        storeExecutor,
         () -> {
           store.writeObject(location.getObjectName(id), bytes);
           return true;
