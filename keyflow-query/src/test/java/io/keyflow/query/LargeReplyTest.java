@@ -99,7 +99,6 @@ class LargeReplyTest {
   }
 
   @Test
-  @ExpectedFailure(bug = "131", message = "heap bytes allocated by 10 large reads")
   void reusesHeapAcrossLargeReads() throws IOException {
     startNode(LARGE_LENGTH, "1m", "1m");
     int replyBytes = readOverResp().length();

@@ -1,5 +1,6 @@
 package io.keyflow.query.execution;
 
+import java.util.function.IntFunction;
 import io.keyflow.query.backend.ReadWait;
 import io.keyflow.routing.WorkerLocation;
 import io.netty.buffer.Unpooled;
@@ -15,6 +16,7 @@ public final class DeferredResult implements QueryResult {
   private final String errorMessage;
   private final @Nullable ReadWait wait;
   private final byte[] envelope;
+  private final int envelopeLength;
   private final long attempt;
   private final long version;
   private final boolean hasTableLookup;
@@ -30,18 +32,20 @@ public final class DeferredResult implements QueryResult {
     this.owner = owner;
     this.errorMessage = errorMessage;
     envelope = NO_ENVELOPE;
+    envelopeLength = 0;
     attempt = 0;
     version = 0;
     hasTableLookup = false;
     tableValueChecksum = 0;
   }
 
-  private DeferredResult(QueryResult answer, byte[] envelope) {
+  private DeferredResult(QueryExecutor answer, byte[] envelope) {
     outcome = answer.getOutcome();
     owner = null;
     wait = null;
     errorMessage = "";
     this.envelope = envelope;
+    envelopeLength = answer.getEnvelope().getLength();
     attempt = answer.getAttempt();
     version = answer.getVersion();
     hasTableLookup = answer.hasTableLookup();
@@ -53,7 +57,7 @@ public final class DeferredResult implements QueryResult {
   }
 
   /** Copies the result of the latest query of {@code executor}. */
-  static DeferredResult copyFrom(QueryExecutor executor) {
+  static DeferredResult copyFrom(QueryExecutor executor, IntFunction<byte[]> arrayAllocator) {
     Outcome outcome = executor.getOutcome();
     if (outcome == Outcome.REDIRECTED) {
       return new DeferredResult(outcome, executor.getOwner(), "", null);
@@ -61,7 +65,7 @@ public final class DeferredResult implements QueryResult {
     if (!executor.isAnswer()) {
       return new DeferredResult(outcome, null, executor.getErrorMessage(), executor.getWait());
     }
-    var envelope = new byte[executor.getEnvelope().getLength()];
+    byte[] envelope = arrayAllocator.apply(executor.getEnvelope().getLength());
     executor.getEnvelope().writeTo(Unpooled.wrappedBuffer(envelope).clear());
     return new DeferredResult(executor, envelope);
   }
@@ -106,8 +110,13 @@ public final class DeferredResult implements QueryResult {
     return wait;
   }
 
-  /** Returns the envelope of an answer, and otherwise an empty array. Do not modify it. */
-  public byte[] getEnvelope() {
+  /** Returns 0 unless the result is an answer. */
+  public int getEnvelopeLength() {
+    return envelopeLength;
+  }
+
+  /** Returns an array that starts with the envelope, until the reply is released. */
+  byte[] getEnvelopeArray() {
     return envelope;
   }
 }

@@ -1,5 +1,9 @@
 package io.keyflow.query.execution;
 
+import org.jspecify.annotations.Nullable;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.ThreadPoolExecutor;
 import io.keyflow.runtime.process.FatalErrors;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import io.netty.util.concurrent.FastThreadLocal;
@@ -32,8 +36,7 @@ final class ReadLane {
 
   final Limits limits;
   final Queue<PooledRead> queue = new ArrayDeque<>();
-  final ExecutorService threads =
-      Executors.newCachedThreadPool(new DefaultThreadFactory("slow-view", true));
+  final ExecutorService threads;
   int runningCount;
   int stalledCount;
   long unsentReplyBytes;
@@ -41,10 +44,29 @@ final class ReadLane {
   /** The memory of replies that event loops assemble, in addition to {@link #unsentReplyBytes}. */
   long reservedReplyBytes;
 
+  /** Successive large reads use one thread, and so its reader's buffers, which end with it. */
+  private final @Nullable ThreadPoolExecutor largeReadThreads;
+
   private final FastThreadLocal<QueryExecutor> executors;
 
   ReadLane(Limits limits, IntFunction<QueryExecutor> executorFactory) {
     this.limits = limits;
+    var threadFactory = new DefaultThreadFactory("slow-view", true);
+    if (limits.maxReadBytes() > ReadLimits.MAX_MEDIUM_READ_BYTES) {
+      largeReadThreads =
+          new ThreadPoolExecutor(
+              1,
+              limits.maxRunningCount(),
+              EnvelopeArrays.RETENTION_NANOS,
+              TimeUnit.NANOSECONDS,
+              new LinkedBlockingQueue<>(),
+              threadFactory);
+      largeReadThreads.allowCoreThreadTimeOut(true);
+      threads = largeReadThreads;
+    } else {
+      largeReadThreads = null;
+      threads = Executors.newCachedThreadPool(threadFactory);
+    }
     executors =
         new FastThreadLocal<>() {
           @Override
@@ -72,15 +94,15 @@ final class ReadLane {
 
   /** Runs {@code task} on a thread of this lane, with the executor of that thread. */
   void startTask(Consumer<QueryExecutor> task) {
+    if (largeReadThreads != null) {
+      largeReadThreads.setCorePoolSize(runningCount);
+    }
     threads.execute(
         () -> {
           try {
             task.accept(executors.get());
           } catch (Throwable failure) {
             FatalErrors.haltProcess(failure);
-          }
-          if (limits.maxReadBytes() > ReadLimits.MAX_MEDIUM_READ_BYTES) {
-            executors.remove(); // Frees the reader's buffers.
           }
         });
   }

@@ -46,6 +46,7 @@ public final class ReadPool implements AutoCloseable {
   private final QueryMetrics metrics;
   private final ViewProblems problems;
   private final WaitBudget waitBudget;
+  private final EnvelopeArrays envelopeArrays;
   private final IntFunction<QueryExecutor> executorFactory;
 
   /** The lanes of the views in their order, then the medium and the large lane. */
@@ -75,6 +76,7 @@ public final class ReadPool implements AutoCloseable {
     this.executorFactory = executorFactory;
     problems = new ViewProblems(detector.getCatalog());
     waitBudget = new WaitBudget(limits.maxReplyBytes());
+    envelopeArrays = new EnvelopeArrays(limits.maxReplyBytes() / 2);
     long mediumReplyBytes = limits.maxReplyBytes() / 4;
     mediumLane =
         new ReadLane(createLimits(MAX_MEDIUM_READ_BYTES, mediumReplyBytes), executorFactory);
@@ -98,8 +100,10 @@ public final class ReadPool implements AutoCloseable {
     submissionListener = listener;
   }
 
+  /** Returns whether {@link #checkReads} has anything to do. */
   synchronized boolean hasReads() {
     return !runningReads.isEmpty()
+        || envelopeArrays.hasFreeArrays()
         || !queuedReservations.isEmpty()
         || lanes.stream().anyMatch(lane -> !lane.queue.isEmpty());
   }
@@ -157,7 +161,7 @@ public final class ReadPool implements AutoCloseable {
 
   /** Delivers the result of the read that the calling thread has run with {@code executor}. */
   void finishRead(QueryExecutor executor) {
-    DeferredResult result = executor.hasExceededSize() ? null : DeferredResult.copyFrom(executor);
+    DeferredResult result = executor.hasExceededSize() ? null : DeferredResult.copyFrom(executor, envelopeArrays::acquireArray);
     synchronized (this) {
       PooledRead read =
           runningReads.stream()
@@ -169,7 +173,7 @@ public final class ReadPool implements AutoCloseable {
         if (result == null) {
           retryInLargerLane(read);
         } else {
-          read.unsentReplyBytes = result.getEnvelope().length;
+          read.unsentReplyBytes = result.getEnvelopeLength();
           read.lane.unsentReplyBytes += read.unsentReplyBytes;
           completeRead(read, result);
         }
@@ -217,6 +221,10 @@ public final class ReadPool implements AutoCloseable {
 
   /** Records that the reply to {@code read} was sent or discarded. */
   synchronized void releaseReply(PooledRead read) {
+    if (read.unsentReplyBytes > 0) {
+      envelopeArrays.releaseArray(read.result.resultNow().getEnvelopeArray());
+      submissionListener.run();
+    }
     read.lane.unsentReplyBytes -= read.unsentReplyBytes;
     read.unsentReplyBytes = 0;
     startReads(read.lane);
@@ -229,6 +237,7 @@ public final class ReadPool implements AutoCloseable {
   synchronized void checkReads() {
     runningReads.forEach(this::checkRunningRead);
     long nowNanos = System.nanoTime();
+    envelopeArrays.dropIdleArrays(nowNanos);
     for (ReadLane lane : lanes) {
       lane.queue.removeIf(read -> failIfBlocked(read) || refuseIfExpired(read, nowNanos));
       startReads(lane);

@@ -106,7 +106,7 @@ public abstract class ScheduledConnection extends ChannelInboundHandlerAdapter {
   protected abstract void startDeferredReply(Query query, DeferredResult result);
 
   /** Writes a part of the envelope. After the last part, also writes the end of the reply. */
-  protected abstract void writeEnvelopeChunk(byte[] envelope, int offset, int length);
+  protected abstract void writeEnvelopeChunk(byte[] envelope, int offset, int length, boolean isLast);
 
   /** Adds up to {@code maxCount} queries of the consecutive reads after that of {@code query}. */
   protected void collectLaterQueries(Query query, QueryBatch batch, int maxCount) {}
@@ -380,14 +380,14 @@ public abstract class ScheduledConnection extends ChannelInboundHandlerAdapter {
       DetachedReply detached = detachedReplies.remove();
       ReadReply reply = detached.reply;
       startDetachedReply(reply.query(), detached.id, reply.result());
-      byte[] envelope = reply.result().getEnvelope();
+      int length = reply.result().getEnvelopeLength();
       isSendingDetachedReply = true;
-      if (envelope.length > REPLY_CHUNK_BYTES) {
+      if (length > REPLY_CHUNK_BYTES) {
         startEnvelope(reply);
         return;
       }
       if (reply.result().isAnswer()) {
-        writeEnvelopeChunk(envelope, 0, envelope.length);
+        writeEnvelopeChunk(reply.result().getEnvelopeArray(), 0, length, true);
       }
       isSendingDetachedReply = false;
       reply.releaseAction().run();
@@ -568,12 +568,12 @@ public abstract class ScheduledConnection extends ChannelInboundHandlerAdapter {
   }
 
   private void sendNextChunk(ReadReply reply) {
-    byte[] envelope = reply.result().getEnvelope();
-    int length = Math.min(REPLY_CHUNK_BYTES, envelope.length - sentBytes);
+    int remainingBytes = reply.result().getEnvelopeLength() - sentBytes;
+    int length = Math.min(REPLY_CHUNK_BYTES, remainingBytes);
     slot.recordActivity(Rank.HAS_READ_STATE, System.nanoTime());
-    writeEnvelopeChunk(envelope, sentBytes, length);
+    writeEnvelopeChunk(reply.result().getEnvelopeArray(), sentBytes, length, length == remainingBytes);
     sentBytes += length;
-    if (sentBytes == envelope.length) {
+    if (length == remainingBytes) {
       sendingReply = null;
       isSendingDetachedReply = false;
       flushReplies();

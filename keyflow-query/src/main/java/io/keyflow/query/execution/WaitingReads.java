@@ -116,9 +116,9 @@ final class WaitingReads {
       runningRead = null;
       ReadWait wait = executor.getWait();
       if (hasOutcome) {
-        DeferredResult result = DeferredResult.copyFrom(executor);
+        DeferredResult result = DeferredResult.copyFrom(executor, byte[]::new);
         boolean fits =
-            tryChangeCharge(read, Math.max(read.chargedBytes, result.getEnvelope().length));
+            tryChangeCharge(read, Math.max(read.chargedBytes, result.getEnvelopeLength()));
         deliverResult(read, fits ? result : BUDGET_REFUSAL);
       } else if (wait != null) {
         awaitChange(read, wait);

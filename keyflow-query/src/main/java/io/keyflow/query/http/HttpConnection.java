@@ -232,7 +232,7 @@ public final class HttpConnection extends ScheduledConnection
           request,
           result.isAnswer()
               ? Responses.createJsonHead(
-                  StateEndpoint.getAnswerStatus(result), result.getEnvelope().length)
+                  StateEndpoint.getAnswerStatus(result), result.getEnvelopeLength())
               : stateEndpoint.createNonAnswer(result, request.uri()));
     } finally {
       request.release();
@@ -240,14 +240,14 @@ public final class HttpConnection extends ScheduledConnection
   }
 
   @Override
-  protected void writeEnvelopeChunk(byte[] envelope, int offset, int length) {
+  protected void writeEnvelopeChunk(byte[] envelope, int offset, int length, boolean isLast) {
     ByteBuf chunk = channel.alloc().ioBuffer(length).writeBytes(envelope, offset, length);
     if (eventStream != null) {
-      eventStream.writeData(chunk, offset + length == envelope.length);
+      eventStream.writeData(chunk, isLast);
       return;
     }
     writeResponsePart(
-        offset + length == envelope.length
+        isLast
             ? new DefaultLastHttpContent(chunk)
             : new DefaultHttpContent(chunk));
   }

@@ -82,14 +82,14 @@ final class MultiKeyRead {
 
   /** {@link #addEnvelopeChunk} must follow an answer. */
   void startDeferredResult(Query query, DeferredResult result) {
-    if (acceptResult(query, result, result.getEnvelope().length)) {
-      envelopes.startBulkString(result.getEnvelope().length);
+    if (acceptResult(query, result, result.getEnvelopeLength())) {
+      envelopes.startBulkString(result.getEnvelopeLength());
     }
   }
 
-  void addEnvelopeChunk(byte[] envelope, int offset, int length) {
+  void addEnvelopeChunk(byte[] envelope, int offset, int length, boolean isLast) {
     if (returnsEnvelopes && !hasFailed && answerCount > 0) {
-      envelopes.writeBulkChunk(envelope, offset, length);
+      envelopes.writeBulkChunk(envelope, offset, length, isLast);
     }
   }
 

@@ -297,20 +297,20 @@ final class RespConnection extends ScheduledConnection
 
   private void startReadReply(Query query, DeferredResult result) {
     if (result.isAnswer()) {
-      writer.startBulkString(result.getEnvelope().length);
+      writer.startBulkString(result.getEnvelopeLength());
     } else {
       writeNonAnswer(query, result);
     }
   }
 
   @Override
-  protected void writeEnvelopeChunk(byte[] envelope, int offset, int length) {
+  protected void writeEnvelopeChunk(byte[] envelope, int offset, int length, boolean isLast) {
     if (multiKeyRead != null && !isPushTurn()) {
-      multiKeyRead.addEnvelopeChunk(envelope, offset, length);
+      multiKeyRead.addEnvelopeChunk(envelope, offset, length, isLast);
     } else {
-      writer.writeBulkChunk(envelope, offset, length);
+      writer.writeBulkChunk(envelope, offset, length, isLast);
     }
-    if (delayedPushes.getBufferedBytes() > 0 && offset + length == envelope.length) {
+    if (delayedPushes.getBufferedBytes() > 0 && isLast) {
       writer.transferFrom(delayedPushes);
     }
   }

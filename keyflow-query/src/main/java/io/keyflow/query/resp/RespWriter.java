@@ -111,10 +111,10 @@ final class RespWriter {
     writeHeader('$', length);
   }
 
-  /** Writes a part of {@code content}, and ends the bulk string after its last part. */
-  void writeBulkChunk(byte[] content, int offset, int length) {
+  /** Writes a part of a bulk string, and ends it after the last part. */
+  void writeBulkChunk(byte[] content, int offset, int length, boolean isLast) {
     getBuffer().ensureWritable(length + Short.BYTES).writeBytes(content, offset, length);
-    if (offset + length == content.length) {
+    if (isLast) {
       getBuffer().writeShort(CRLF);
     }
   }

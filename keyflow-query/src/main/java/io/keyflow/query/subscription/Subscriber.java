@@ -129,7 +129,7 @@ public final class Subscriber implements PushQueue {
         subscription.equals(subscriptionsByName.get(subscription.getName()))
             && applyResult(subscription, result);
     if (isPushed) {
-      writer.startAnswer(subscription, result.getEnvelope().length);
+      writer.startAnswer(subscription, result.getEnvelopeLength());
     }
     return isPushed;
   }

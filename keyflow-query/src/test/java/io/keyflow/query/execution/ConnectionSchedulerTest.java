@@ -152,7 +152,7 @@ class ConnectionSchedulerTest {
     }
 
     @Override
-    protected void writeEnvelopeChunk(byte[] envelope, int offset, int length) {
+    protected void writeEnvelopeChunk(byte[] envelope, int offset, int length, boolean isLast) {
       throw new AssertionError("No query was deferred");
     }
 

@@ -32,7 +32,8 @@ import org.jspecify.annotations.Nullable;
  * changes. Later runs copy in advance what earlier runs asked for, and ask the writer to pause for
  * further map lookups. From the last run on, a map with lookups is copied whole, so that the read
  * ends however slow the function and however hot the key. A state that the function never asks for
- * is never copied. The ranges of sorted maps are copied by {@link RangeCopier}, and never whole.
+ * is never copied. The ranges of sorted maps are copied by {@link RangeCopier}, and never whole,
+ * and a large map that keeps changing by {@link LargeMapCopier}.
  *
  * <p>Thread ownership: one reader thread.
  */
@@ -71,6 +72,7 @@ public final class KeyReader implements KeyState {
   private final ElementConverter converter;
   private final PageCopier pageCopier;
   private final RangeCopier rangeCopier;
+  private final LargeMapCopier largeMaps;
   private final EntryKey mapEntryKey;
   private final SlotCopy[] copies;
   private final ByteWriter mapValueCopy = new ByteWriter();
@@ -111,6 +113,7 @@ public final class KeyReader implements KeyState {
     converter = new ElementConverter(schema.getLayout());
     pageCopier = new PageCopier(schema, section, copier);
     rangeCopier = new RangeCopier(schema, section, budget, copier);
+    largeMaps = new LargeMapCopier(schema, section, copier, budget);
     mapEntryKey = new EntryKey(schema);
     copies = new SlotCopy[schema.getLayout().slots().size()];
     Arrays.setAll(copies, _ -> new SlotCopy());
@@ -130,14 +133,15 @@ public final class KeyReader implements KeyState {
     readId++;
     try {
       for (runIndex = 0; ; runIndex++) {
+        largeMaps.scanMissingMaps();
         Result outcome = startRun(advanceCopy);
         if (outcome != Result.FOUND) {
           return outcome;
         }
-        if (tryRun(function)) {
+        if (largeMaps.finishCopies() && tryRun(function)) {
           return budget.isExceeded() ? Result.TOO_LARGE : Result.FOUND;
         }
-        if (hasRanges && runIndex == 2 * LAST_RUN) {
+        if (hasRanges && runIndex >= 2 * LAST_RUN) {
           return Result.BUSY; // Each version makes the function ask for another range.
         }
       }
@@ -145,6 +149,7 @@ public final class KeyReader implements KeyState {
       return Result.TOO_LARGE;
     } finally {
       section.finishRead();
+      largeMaps.finishRead();
       if (runIndex > 0) {
         valueByLookup.clear();
       }
@@ -442,6 +447,7 @@ public final class KeyReader implements KeyState {
 
   private void checkSameVersion(ReadSection.Outcome outcome) {
     if (outcome != ReadSection.Outcome.VALID
+        || largeMaps.hasMissingMap()
         || section.getVersion() != version
         || section.getEntry() == Memory.NULL) {
       hasConflict = true;
@@ -454,13 +460,16 @@ public final class KeyReader implements KeyState {
 
   private void copySlot(int slot) {
     SlotCopy copy = copies[slot];
-    copy.elements.reset();
     copy.valueByMapKey = null;
     copyCount(slot);
+    reserveBytes(0, copy.count);
     if (schema.getLayout().isMapSlot(slot)) {
+      if (largeMaps.tryCopyMap(slot, copy.count, copy.elements)) {
+        return;
+      }
       section.expectMapEntries(copy.count);
     }
-    reserveBytes(0, copy.count);
+    copy.elements.reset();
     copier.copySlot(slot, section.getEntry(), section.getKey(), copy.elements);
   }
 

@@ -572,7 +572,7 @@ public final class KeyedStore implements AutoCloseable {
     return contents;
   }
 
-  private @Nullable KeyGroup findReadableGroup(int keyGroup) {
+  @Nullable KeyGroup findReadableGroup(int keyGroup) {
     KeyGroup group = directory.findGroup(keyGroup);
     return group != null ? group : retired.findGroup(keyGroup);
   }

@@ -1,5 +1,6 @@
 package io.keyflow.state.store;
 
+import java.util.concurrent.locks.LockSupport;
 import io.keyflow.state.UnsavedChange;
 import io.keyflow.state.cold.ColdAddress;
 import io.keyflow.state.cold.ColdRecord;
@@ -42,6 +43,11 @@ final class ReadSection {
   private static final int LARGE_COPY_BYTES = 1 << 20;
 
   private static final int MAX_LARGE_ATTEMPTS = 8;
+
+  /** A copy that these attempts have not finished needs more than a short pause of the writer. */
+  private static final int SHORT_PAUSE_ATTEMPTS = OPTIMISTIC_ATTEMPTS + 1;
+
+  private static final long MAX_SLEEP_NANOS = 2_000_000_000;
 
   /** Following a map's link takes as long as copying this many consecutive bytes. */
   private static final int PAUSE_BYTES_PER_MAP_ENTRY = 256;
@@ -126,7 +132,8 @@ final class ReadSection {
     int largeAttemptCount = 0;
     long deadlineNanos = 0;
     long awaitedStamp = 0;
-    for (int attempt = 0; largeAttemptCount < MAX_LARGE_ATTEMPTS; attempt++) {
+    long sleptNanos = 0;
+    for (int attempt = 0; largeAttemptCount < MAX_LARGE_ATTEMPTS && sleptNanos < MAX_SLEEP_NANOS; attempt++) {
       if (attempt == MAX_ATTEMPTS) {
         deadlineNanos = System.nanoTime() + WRITER_TIMEOUT_NANOS;
         awaitedStamp = stamp;
@@ -153,6 +160,9 @@ final class ReadSection {
         break;
       }
       largeAttemptCount += copiedBytes > LARGE_COPY_BYTES ? 1 : 0;
+      if (attempt >= SHORT_PAUSE_ATTEMPTS && (copiedBytes > BYTES_PER_RENEWAL || mapPauseBytes > 0)) {
+        sleptNanos += sleepForWriter(group.getLock().computeLongPauseDelayNanos());
+      }
       backOff(attempt);
     }
     return Outcome.BUSY;
@@ -183,6 +193,21 @@ final class ReadSection {
   void expectMapEntries(int entryCount) {
     mapPauseBytes = (long) entryCount * PAUSE_BYTES_PER_MAP_ENTRY;
     nextRenewalBytes = 0;
+  }
+
+  boolean isPausingWriter() {
+    return isPausingWriter;
+  }
+
+  /** Leaves the writer undisturbed for {@code durationNanos}, and returns that. */
+  long sleepForWriter(long durationNanos) {
+    if (durationNanos > 0) {
+      resumeWriter();
+      isWaitingForWriter = true;
+      LockSupport.parkNanos(durationNanos);
+      isWaitingForWriter = false;
+    }
+    return durationNanos;
   }
 
   void pauseWriter() {

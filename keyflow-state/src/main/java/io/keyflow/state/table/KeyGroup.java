@@ -1,5 +1,7 @@
 package io.keyflow.state.table;
 
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElseGet;
 
@@ -38,6 +40,7 @@ public final class KeyGroup {
   private @Nullable SortedIndex sortedIndex;
 
   private @Nullable StubTable stubs;
+  private volatile List<MapEntryListener> mapListeners = List.of();
   private int keyCount;
   private long versionFloor;
   private long oldestTimestamp = Long.MAX_VALUE;
@@ -101,6 +104,17 @@ public final class KeyGroup {
     adoptionCheckpointId = checkpointId;
   }
 
+  /** Any thread may call this. A concurrent write may be unreported. */
+  public synchronized void addMapListener(MapEntryListener listener) {
+    mapListeners = Stream.concat(mapListeners.stream(), Stream.of(listener)).toList();
+  }
+
+  /** Any thread may call this. */
+  public synchronized void removeMapListener(MapEntryListener listener) {
+    // An empty result is the shared empty list, which a write finds in the cache.
+    mapListeners = List.copyOf(mapListeners.stream().filter(other -> !other.equals(listener)).collect(Collectors.toList()));
+  }
+
   /** Returns the address of the entry, or the null address. */
   public long findEntry(EntryKey key) {
     return index.findEntry(key);
@@ -144,6 +158,8 @@ public final class KeyGroup {
     if (change.getKey().getKind() == Entry.ROOT && change.hasVersionAndTimestamp()) {
       Entry.setVersionAndTimestamp(entry, change.getVersion(), change.getTimestamp());
       oldestTimestamp = Math.min(oldestTimestamp, change.getTimestamp());
+    } else if (change.getKey().getKind() == Entry.MAP_ENTRY) {
+      notifyMapListeners(entry, false);
     }
     return entry;
   }
@@ -210,7 +226,10 @@ public final class KeyGroup {
         }
         keyCount--;
       }
-      case Entry.MAP_ENTRY -> unlinkMapEntry(entry, key);
+      case Entry.MAP_ENTRY -> {
+        notifyMapListeners(entry, true);
+        unlinkMapEntry(entry, key);
+      }
       case Entry.HELD -> removeHeldEntry(entry, key);
       default -> timerHeaps[key.getNamespace()].removeEntry(entry);
     }
@@ -493,6 +512,13 @@ public final class KeyGroup {
 
   HashIndex getIndex() {
     return index;
+  }
+
+  private void notifyMapListeners(long entry, boolean isRemoval) {
+    List<MapEntryListener> listeners = mapListeners;
+    for (int listenerIndex = 0; listenerIndex < listeners.size(); listenerIndex++) {
+      listeners.get(listenerIndex).onChange(entry, isRemoval);
+    }
   }
 
   private long createEntry(EntryChange change) {

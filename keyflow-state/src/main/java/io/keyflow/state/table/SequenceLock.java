@@ -10,14 +10,20 @@ import java.lang.invoke.VarHandle;
  *
  * <p>A reader that keeps failing asks the writer to pause before its next write. The pause ends
  * when the reader finishes or stops renewing the request, so a descheduled reader delays the writer
- * by microseconds only.
+ * by microseconds only. Longer pauses last at most 25 ms, and take at most a tenth of the writer's
+ * time.
  *
  * <p>Invariant: the sequence is odd exactly while a write section is open. Sections nest.
  */
 public final class SequenceLock {
   private static final int MIN_SPINS_PER_REQUEST = 1 << 10;
   private static final int BYTES_PER_SPIN = 8;
-  private static final int MAX_SPINS_PER_PAUSE = 1 << 23;
+  private static final long MAX_LONG_PAUSE_NANOS = 25_000_000;
+  private static final int TIME_PER_LONG_PAUSE_TIME = 10;
+
+  /** The time without long pauses that the writer credits to later ones. */
+  private static final long MAX_CREDITED_NANOS = 10_000_000;
+
   private static final int NO_REQUEST = 0;
   private static final VarHandle SEQUENCE;
 
@@ -37,6 +43,9 @@ public final class SequenceLock {
 
   /** The sequence of the last write section that outlasted a reader's timeout. */
   private volatile long stalledSequence = -1;
+
+  /** The {@link System#nanoTime} from which the writer grants a long pause again. */
+  private volatile long nextLongPauseNanos = Long.MIN_VALUE;
 
   public void beginWrite() {
     if (writeDepth++ == 0) {
@@ -97,17 +106,42 @@ public final class SequenceLock {
     pauseRequest = NO_REQUEST;
   }
 
+  /** Returns the time until the writer grants more than a short pause, or 0. */
+  public long computeLongPauseDelayNanos() {
+    long nowNanos = System.nanoTime();
+    return Math.max(nextLongPauseNanos, nowNanos) - nowNanos;
+  }
+
   private void pauseForReader() {
+    for (int spinCount = 0;
+        pauseRequest != NO_REQUEST && spinCount < MIN_SPINS_PER_REQUEST;
+        spinCount++) {
+      Thread.onSpinWait();
+    }
+    if (pauseRequest != NO_REQUEST && computeLongPauseDelayNanos() == 0) {
+      long startNanos = System.nanoTime();
+      extendPause(startNanos + MAX_LONG_PAUSE_NANOS);
+      long durationNanos = Math.min(System.nanoTime() - startNanos, MAX_LONG_PAUSE_NANOS);
+      nextLongPauseNanos =
+          Math.max(nextLongPauseNanos, startNanos - MAX_CREDITED_NANOS)
+              + TIME_PER_LONG_PAUSE_TIME * durationNanos;
+    }
+    cancelPause();
+  }
+
+  private void extendPause(long deadlineNanos) {
     long request = pauseRequest;
-    int spinLimit = (int) request;
-    for (int spinCount = 0; request != NO_REQUEST && spinCount < spinLimit; spinCount++) {
+    long spinLimit = (int) request;
+    for (int spinCount = 1; request != NO_REQUEST && spinCount < spinLimit; spinCount++) {
       Thread.onSpinWait();
       long latestRequest = pauseRequest;
       if (latestRequest != request) {
         request = latestRequest;
-        spinLimit = Math.min(spinCount + (int) request, MAX_SPINS_PER_PAUSE);
+        spinLimit = (long) spinCount + (int) request;
+      }
+      if (spinCount % MIN_SPINS_PER_REQUEST == 0 && System.nanoTime() >= deadlineNanos) {
+        return;
       }
     }
-    cancelPause();
   }
 }

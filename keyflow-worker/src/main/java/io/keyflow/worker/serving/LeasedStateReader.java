@@ -1,5 +1,6 @@
 package io.keyflow.worker.serving;
 
+import io.keyflow.query.execution.ReadLimits;
 import io.keyflow.api.graph.InvalidParameterException;
 import io.keyflow.api.graph.JobGraph;
 import io.keyflow.operators.call.HeapExhaustion;
@@ -62,6 +63,7 @@ final class LeasedStateReader implements BackendReader {
 
   private volatile @Nullable JobRoutes routes;
   private @Nullable List<String> selectedViewNames;
+  private int latestLargeReaderId = -1;
   private OptionalInt sizeLimitBytes = OptionalInt.empty();
 
   LeasedStateReader(ServedJob job, ServingState serving) {
@@ -89,6 +91,9 @@ final class LeasedStateReader implements BackendReader {
       ReadOptions options,
       ReadResult result) {
     ViewRoute route = findRoute(viewIndex);
+    if (route != null && sizeLimitBytes.orElse(0) > ReadLimits.MAX_MEDIUM_READ_BYTES) {
+      route = selectLargeReader(route, viewIndex, keyGroup);
+    }
     boolean answered =
         route != null && readIfOwner(route, keyGroup, key, keyLength, options, result);
     serving.countQuery(answered);
@@ -153,6 +158,16 @@ final class LeasedStateReader implements BackendReader {
   /** Any thread may call this. */
   void releaseJob() {
     routes = null;
+  }
+
+  /** Each task's reader keeps its buffers, so only that of the latest large read is kept. */
+  private @Nullable ViewRoute selectLargeReader(ViewRoute route, int viewIndex, int keyGroup) {
+    int readerId = route.stageIndex * route.readersByTask.size() + route.getTaskIndex(keyGroup);
+    if (readerId != latestLargeReaderId) {
+      latestLargeReaderId = readerId;
+      routes = null;
+    }
+    return findRoute(viewIndex);
   }
 
   private @Nullable ViewRoute findRoute(int viewIndex) {
