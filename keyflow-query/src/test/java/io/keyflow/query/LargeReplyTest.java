@@ -5,7 +5,6 @@ import static org.awaitility.Awaitility.await;
 
 import com.sun.management.ThreadMXBean;
 import io.keyflow.runtime.security.NodeSecurity;
-import io.keyflow.testsupport.ExpectedFailure;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.net.Socket;

@@ -1,9 +1,12 @@
 package io.keyflow.query;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import io.keyflow.query.backend.ReadPendingException;
+import io.keyflow.query.backend.ReadResult;
+import io.keyflow.query.backend.ReadWait;
 import io.keyflow.runtime.security.NodeSecurity;
 import java.io.IOException;
 import java.util.List;
@@ -37,18 +40,71 @@ class WaitingReadTest {
 
   @Test
   void startsTheWaitsOfAPipelineTogetherAndRepliesInOrder() throws IOException {
-    connection.sendBytes(
-        IntStream.range(0, 20)
-            .mapToObj(index -> "HGET w%d %s\nGET k%d\n".formatted(index, SAVED, index))
-            .collect(Collectors.joining()));
-    await().until(() -> wait.getWaitingKeyCount() > 1);
+    for (int endIndex : new int[] {1, 150, 300}) {
+      connection.sendBytes(
+          IntStream.range(wait.getWaitingKeyCount(), endIndex)
+              .mapToObj(index -> "HGET w%d %s\nGET k%d\n".formatted(index, SAVED, index))
+              .collect(Collectors.joining()));
+      await().until(() -> wait.getWaitingKeyCount() == endIndex);
+    }
 
     wait.endWait();
 
-    for (int index = 0; index < 20; index++) {
+    for (int index = 0; index < 300; index++) {
       assertThat(connection.readReply()).startsWith("{\"key\":\"w" + index + "\"");
       assertThat(connection.readReply()).startsWith("{\"key\":\"k" + index + "\"");
     }
+  }
+
+  /** P5. */
+  @Test
+  void keepsAnEarlyAnswerOnlyIfNoEarlierReadOfItsKeyIsUnanswered() throws IOException {
+    var earlyAnswer =
+        new ReadWait() {
+          @Override
+          public CompletableFuture<?> findPendingChange() {
+            return wait.findPendingChange();
+          }
+
+          @Override
+          public String describeCondition() {
+            return "a saved checkpoint";
+          }
+
+          @Override
+          public boolean tryAnswer(ReadResult result) {
+            result.setValue(1, 42, 0, "\"early\"".getBytes(UTF_8), 7);
+            return true;
+          }
+
+          @Override
+          public long getRetainedBytes() {
+            return 7;
+          }
+        };
+    var lastKeyRead = new CompletableFuture<Void>();
+    node.setReadListener(
+        key -> {
+          if (key.equals("last")) {
+            lastKeyRead.complete(null);
+          }
+          if (wait.findPendingChange() != null) {
+            throw new ReadPendingException(earlyAnswer);
+          }
+        });
+    connection.sendBytes("HGET first %1$s\nGET k\nHGET k %1$s\nHGET last %1$s\n".formatted(SAVED));
+    await().until(lastKeyRead::isDone);
+    try (var other = new RawConnection(node.getAddress().getRespEndpoint())) {
+      other.executeCommand("PING"); // The event loop has finished that read.
+    }
+
+    node.changeAllKeys();
+    wait.endWait();
+
+    assertThat(connection.readReply()).contains("early");
+    assertThat(connection.readReply()).contains("\"version\":43");
+    assertThat(connection.readReply()).contains("\"version\":43");
+    assertThat(connection.readReply()).contains("early");
   }
 
   @ParameterizedTest

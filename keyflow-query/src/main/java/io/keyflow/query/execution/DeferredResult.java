@@ -1,10 +1,10 @@
 package io.keyflow.query.execution;
 
-import java.util.function.IntFunction;
 import io.keyflow.query.backend.ReadWait;
 import io.keyflow.routing.WorkerLocation;
 import io.netty.buffer.Unpooled;
 import java.util.Objects;
+import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
 /** The result of a query that ended outside its event loop. Immutable. */

@@ -88,12 +88,6 @@ public final class Query {
     return wait;
   }
 
-  boolean isSameRead(Query other) {
-    return requestedViewIndex == other.requestedViewIndex
-        && Arrays.equals(key, 0, keyLength, other.key, 0, other.keyLength)
-        && options.equals(other.options);
-  }
-
   /** Makes the query invalid, until the next target. */
   void setError(String message) {
     error = message;

@@ -161,7 +161,10 @@ public final class ReadPool implements AutoCloseable {
 
   /** Delivers the result of the read that the calling thread has run with {@code executor}. */
   void finishRead(QueryExecutor executor) {
-    DeferredResult result = executor.hasExceededSize() ? null : DeferredResult.copyFrom(executor, envelopeArrays::acquireArray);
+    DeferredResult result =
+        executor.hasExceededSize()
+            ? null
+            : DeferredResult.copyFrom(executor, envelopeArrays::acquireArray);
     synchronized (this) {
       PooledRead read =
           runningReads.stream()

@@ -30,8 +30,9 @@ import org.jspecify.annotations.Nullable;
  * therefore takes bounded memory. A reply from the {@link ReadPool} is sent one chunk per turn, so
  * its size delays no other connection.
  *
- * <p>A read that {@linkplain ConnectionWaits waits} suspends the turns too, unless the client
- * accepts its reply out of order. Then it is <em>detached</em>, and later requests pass it.
+ * <p>A read that {@linkplain WaitingReads waits} suspends the turns too, except for those that
+ * {@linkplain StartedReads start} later reads, unless the client accepts its reply out of order.
+ * Then it is <em>detached</em>, and later requests pass it.
  *
  * <p>While a connection has both requests and {@linkplain PushQueue pushes}, they alternate by
  * turns.
@@ -41,7 +42,6 @@ import org.jspecify.annotations.Nullable;
 public abstract class ScheduledConnection extends ChannelInboundHandlerAdapter {
   private record DetachedReply(long id, ReadReply reply) {}
 
-  private static final int MAX_STARTED_READ_COUNT = 1024;
   private static final int MAX_TURN_QUERY_COUNT = 128;
   private static final int MAX_TURN_REPLY_BYTES = 48 * 1024;
   private static final long MAX_TURN_NANOS = 1_000_000;
@@ -84,6 +84,8 @@ public abstract class ScheduledConnection extends ChannelInboundHandlerAdapter {
   private boolean turnRunning;
   private boolean awaitingResult;
   private boolean awaitingChange;
+  private boolean awaitingConditions;
+  private boolean mayStartReads;
   private boolean isQuerySuspended;
   private boolean inputShutDown;
   private boolean closing;
@@ -106,10 +108,14 @@ public abstract class ScheduledConnection extends ChannelInboundHandlerAdapter {
   protected abstract void startDeferredReply(Query query, DeferredResult result);
 
   /** Writes a part of the envelope. After the last part, also writes the end of the reply. */
-  protected abstract void writeEnvelopeChunk(byte[] envelope, int offset, int length, boolean isLast);
+  protected abstract void writeEnvelopeChunk(
+      byte[] envelope, int offset, int length, boolean isLast);
 
-  /** Adds up to {@code maxCount} queries of the consecutive reads after that of {@code query}. */
-  protected void collectLaterQueries(Query query, QueryBatch batch, int maxCount) {}
+  /**
+   * Adds up to {@code maxCount} queries of the consecutive reads after {@code skippedBytes} of
+   * input.
+   */
+  protected void collectLaterQueries(int skippedBytes, QueryBatch batch, int maxCount) {}
 
   /** Returns whether the client accepts the reply to {@code query} out of order. */
   protected boolean canDetachRead(Query query) {
@@ -199,6 +205,7 @@ public abstract class ScheduledConnection extends ChannelInboundHandlerAdapter {
     if (confirmation != null) {
       confirmation.addInput(addedSize);
     }
+    mayStartReads = awaitingConditions;
     boolean hadRequest = mayHaveRequest;
     mayHaveRequest = true;
     if (hadRequest) {
@@ -286,9 +293,9 @@ public abstract class ScheduledConnection extends ChannelInboundHandlerAdapter {
     turnReadCount++;
     QueryExecutor executor = getExecutor();
     long startNanos =
-        waits == null
+        waits == null || turnPushes != null
             ? executor.getClockNanos()
-            : waits.continueRead(query, executor.getClockNanos());
+            : waits.getStartedReads().continueRead(query, executor.getClockNanos());
     if (executor.tryExecuteQuery(query, waitStartNanos, isLeaseConfirmed)) {
       return true;
     }
@@ -297,9 +304,6 @@ public abstract class ScheduledConnection extends ChannelInboundHandlerAdapter {
       awaitRead(scheduler.getPool().submitRead(query, executor.hasExceededSize(), waitStartNanos));
     } else {
       awaitChange(query, wait, startNanos);
-      if (awaitingChange && query.getOptions().hasConditions()) {
-        startLaterReads(query);
-      }
     }
     return false;
   }
@@ -323,6 +327,7 @@ public abstract class ScheduledConnection extends ChannelInboundHandlerAdapter {
   final void adoptStalledRead(PooledRead read) {
     if (awaitingChange) {
       // It ran ahead of its turn, in which it runs again.
+      mayStartReads = false;
       var _ = read.result.thenRun(() -> scheduler.getPool().releaseReply(read));
     } else {
       awaitRead(read);
@@ -337,21 +342,26 @@ public abstract class ScheduledConnection extends ChannelInboundHandlerAdapter {
     }
     var result = new CompletableFuture<ReadReply>();
     awaitingChange = true;
+    awaitingConditions = query.getOptions().hasConditions();
+    mayStartReads = awaitingConditions;
+    if (awaitingConditions) {
+      getWaits().getStartedReads().setFirstRead(query, wait);
+    }
     awaitResult(result, this::startReply, () -> result.resultNow().releaseAction().run());
     var _ = getWaits().awaitReply(query, wait, startNanos, (reply, _) -> result.complete(reply));
   }
 
-  /** A read with both conditions waits twice, so the reads behind it must run again. */
-  private void startLaterReads(Query query) {
-    ConnectionWaits present = getWaits();
-    if (query.getOptions().isSaved() && !query.getOptions().positions().isEmpty()) {
-      present.discardStartedReads();
+  private void startLaterReads(QueryBatch batch) {
+    StartedReads started = getWaits().getStartedReads();
+    int startIndex = batch.getSize();
+    collectLaterQueries(started.getRequestBytes(), batch, MAX_TURN_QUERY_COUNT);
+    mayStartReads = batch.getSize() > startIndex;
+    for (int index = startIndex;
+        index < batch.getSize() && mayStartReads && !isTurnOver();
+        index++) {
+      mayStartReads = started.tryStartRead(batch.getQuery(index), getExecutor());
     }
-    if (turnPushes == null && !present.hasStartedReads()) {
-      var batch = new QueryBatch();
-      collectLaterQueries(query, batch, MAX_STARTED_READ_COUNT);
-      present.startReads(query, batch, getExecutor(), this::isTurnOver);
-    }
+    batch.truncate(startIndex);
   }
 
   private ConnectionWaits getWaits() {
@@ -419,6 +429,11 @@ public abstract class ScheduledConnection extends ChannelInboundHandlerAdapter {
     return awaitingResult;
   }
 
+  /** Returns whether the first read waits for a position or a saved checkpoint. */
+  protected final boolean isAwaitingConditions() {
+    return awaitingConditions;
+  }
+
   protected final boolean isClosing() {
     return closing;
   }
@@ -464,6 +479,8 @@ public abstract class ScheduledConnection extends ChannelInboundHandlerAdapter {
         mayHaveRequest = answerRequests(batch, waitStartNanos) || awaitingResult;
       } else if (sendingReply != null && canTakeTurn()) {
         sendNextChunk(sendingReply);
+      } else if (mayStartReads && !closing) {
+        startLaterReads(batch);
       }
       adaptReadAhead();
     } catch (ReadAbandonedError e) {
@@ -531,6 +548,8 @@ public abstract class ScheduledConnection extends ChannelInboundHandlerAdapter {
   private <T> void resumeTurns(T result, Consumer<T> consumer, Runnable discardListener) {
     awaitingResult = false;
     awaitingChange = false;
+    awaitingConditions = false;
+    mayStartReads = false;
     slot.recordActivity(Rank.HAS_REQUESTED, System.nanoTime());
     slot.setBusy(hasDetachedReads());
     if (closing) {
@@ -571,7 +590,8 @@ public abstract class ScheduledConnection extends ChannelInboundHandlerAdapter {
     int remainingBytes = reply.result().getEnvelopeLength() - sentBytes;
     int length = Math.min(REPLY_CHUNK_BYTES, remainingBytes);
     slot.recordActivity(Rank.HAS_READ_STATE, System.nanoTime());
-    writeEnvelopeChunk(reply.result().getEnvelopeArray(), sentBytes, length, length == remainingBytes);
+    writeEnvelopeChunk(
+        reply.result().getEnvelopeArray(), sentBytes, length, length == remainingBytes);
     sentBytes += length;
     if (length == remainingBytes) {
       sendingReply = null;
@@ -596,9 +616,9 @@ public abstract class ScheduledConnection extends ChannelInboundHandlerAdapter {
   }
 
   private void requestTurn(boolean isBulk) {
-    if ((mayHaveRequest || sendingReply != null || hasPush() || !detachedReplies.isEmpty())
-        && !turnQueued
-        && canTakeTurn()) {
+    boolean hasWork =
+        mayHaveRequest || sendingReply != null || hasPush() || !detachedReplies.isEmpty();
+    if (!turnQueued && ((hasWork && canTakeTurn()) || (mayStartReads && !closing))) {
       turnQueued = true;
       scheduler.requestTurn(this, isBulk);
     }

@@ -225,7 +225,9 @@ final class WaitingReads {
   }
 
   private boolean tryChangeCharge(Read read, long bytes) {
-    boolean isGranted = pool.getWaitBudget().tryChangeCharge(read.query, read.chargedBytes, bytes);
+    boolean isGranted =
+        pool.getWaitBudget()
+            .tryChangeCharge(read.query.getOptions().hasConditions(), read.chargedBytes, bytes);
     read.chargedBytes = isGranted ? bytes : read.chargedBytes;
     return isGranted;
   }

@@ -246,10 +246,7 @@ public final class HttpConnection extends ScheduledConnection
       eventStream.writeData(chunk, isLast);
       return;
     }
-    writeResponsePart(
-        isLast
-            ? new DefaultLastHttpContent(chunk)
-            : new DefaultHttpContent(chunk));
+    writeResponsePart(isLast ? new DefaultLastHttpContent(chunk) : new DefaultHttpContent(chunk));
   }
 
   @Override

@@ -36,6 +36,10 @@ import org.jspecify.annotations.Nullable;
 final class RespConnection extends ScheduledConnection
     implements StatusWatchers.Watcher, BufferBudget.RequestHolder {
   private static final int MIN_BACKLOG_BYTES = 1024;
+
+  /** The reads in this much input begin their waits while the first one waits. */
+  private static final int MIN_WAITING_BACKLOG_BYTES = 256 << 10;
+
   private static final int PREFETCH_KEY_COUNT = 32;
   private static final int CHECKS_PER_TIMEOUT = 2;
   private static final int REPLY_SLICE_BYTES = 64 << 10;
@@ -252,12 +256,13 @@ final class RespConnection extends ScheduledConnection
   }
 
   @Override
-  protected void collectLaterQueries(Query query, QueryBatch batch, int maxCount) {
+  protected void collectLaterQueries(int skippedBytes, QueryBatch batch, int maxCount) {
     int startPosition = input.readerIndex();
-    input.skipBytes(query.getRequestBytes());
+    int endIndex = batch.getSize() + maxCount;
+    input.skipBytes(skippedBytes);
     try {
       boolean isRead = true;
-      while (isRead && batch.getSize() < maxCount) {
+      while (isRead && batch.getSize() < endIndex) {
         isRead = request.parse(input) && collectQuery(batch);
       }
     } catch (RespProtocolException _) {
@@ -336,7 +341,8 @@ final class RespConnection extends ScheduledConnection
 
   @Override
   protected boolean hasBacklog() {
-    return input.readableBytes() >= MIN_BACKLOG_BYTES;
+    return input.readableBytes()
+        >= (isAwaitingConditions() ? MIN_WAITING_BACKLOG_BYTES : MIN_BACKLOG_BYTES);
   }
 
   private boolean collectQuery(QueryBatch batch) {

@@ -127,7 +127,8 @@ final class MapScan implements AutoCloseable {
     changedElementsByKey.forEach(
         (mapKey, element) -> {
           if (element.length > 0) {
-            Elements.writeElement(elements, mapKey.array(), 0, mapKey.capacity());
+            Elements.writeElement(
+                elements, mapKey.array(), mapKey.arrayOffset(), mapKey.capacity());
             elements.writeBytes(element);
           }
         });

@@ -1,6 +1,5 @@
 package io.keyflow.state.store;
 
-import java.util.concurrent.locks.LockSupport;
 import io.keyflow.state.UnsavedChange;
 import io.keyflow.state.cold.ColdAddress;
 import io.keyflow.state.cold.ColdRecord;
@@ -12,6 +11,7 @@ import io.keyflow.state.table.KeyGroup;
 import io.keyflow.state.table.KeyGroupLookup;
 import io.keyflow.state.table.SequenceLock;
 import io.keyflow.state.table.TableSchema;
+import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -133,7 +133,9 @@ final class ReadSection {
     long deadlineNanos = 0;
     long awaitedStamp = 0;
     long sleptNanos = 0;
-    for (int attempt = 0; largeAttemptCount < MAX_LARGE_ATTEMPTS && sleptNanos < MAX_SLEEP_NANOS; attempt++) {
+    for (int attempt = 0;
+        largeAttemptCount < MAX_LARGE_ATTEMPTS && sleptNanos < MAX_SLEEP_NANOS;
+        attempt++) {
       if (attempt == MAX_ATTEMPTS) {
         deadlineNanos = System.nanoTime() + WRITER_TIMEOUT_NANOS;
         awaitedStamp = stamp;
@@ -160,7 +162,8 @@ final class ReadSection {
         break;
       }
       largeAttemptCount += copiedBytes > LARGE_COPY_BYTES ? 1 : 0;
-      if (attempt >= SHORT_PAUSE_ATTEMPTS && (copiedBytes > BYTES_PER_RENEWAL || mapPauseBytes > 0)) {
+      if (attempt >= SHORT_PAUSE_ATTEMPTS
+          && (copiedBytes > BYTES_PER_RENEWAL || mapPauseBytes > 0)) {
         sleptNanos += sleepForWriter(group.getLock().computeLongPauseDelayNanos());
       }
       backOff(attempt);

@@ -1,7 +1,5 @@
 package io.keyflow.state.table;
 
-import java.util.stream.Collectors;
-import java.util.stream.Stream;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElseGet;
 
@@ -10,6 +8,8 @@ import io.keyflow.state.cold.SegmentUsage;
 import io.keyflow.state.memory.Memory;
 import java.util.List;
 import java.util.function.LongConsumer;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -112,7 +112,11 @@ public final class KeyGroup {
   /** Any thread may call this. */
   public synchronized void removeMapListener(MapEntryListener listener) {
     // An empty result is the shared empty list, which a write finds in the cache.
-    mapListeners = List.copyOf(mapListeners.stream().filter(other -> !other.equals(listener)).collect(Collectors.toList()));
+    mapListeners =
+        List.copyOf(
+            mapListeners.stream()
+                .filter(other -> !other.equals(listener))
+                .collect(Collectors.toList()));
   }
 
   /** Returns the address of the entry, or the null address. */

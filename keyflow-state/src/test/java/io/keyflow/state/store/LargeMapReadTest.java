@@ -52,7 +52,8 @@ class LargeMapReadTest {
             null,
             null);
 
-    assertThat(test.readKey(reader, KEY, () -> verifyMaps(reader))).isEqualTo(KeyReader.Result.FOUND);
+    assertThat(test.readKey(reader, KEY, () -> verifyMaps(reader)))
+        .isEqualTo(KeyReader.Result.FOUND);
 
     assertThat(eventCount - ENTRY_COUNT).as("writes between sections").isGreaterThan(100);
     assertThat(readEventCount).isEqualTo(eventCount);

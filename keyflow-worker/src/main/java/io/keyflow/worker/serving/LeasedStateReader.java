@@ -1,6 +1,5 @@
 package io.keyflow.worker.serving;
 
-import io.keyflow.query.execution.ReadLimits;
 import io.keyflow.api.graph.InvalidParameterException;
 import io.keyflow.api.graph.JobGraph;
 import io.keyflow.operators.call.HeapExhaustion;
@@ -13,6 +12,7 @@ import io.keyflow.query.backend.ReadPendingException;
 import io.keyflow.query.backend.ReadRefusedException;
 import io.keyflow.query.backend.ReadResult;
 import io.keyflow.query.backend.ReadSizeExceededException;
+import io.keyflow.query.execution.ReadLimits;
 import io.keyflow.routing.InputPosition;
 import io.keyflow.state.UnsavedChange;
 import io.keyflow.state.cold.ColdAddress;
