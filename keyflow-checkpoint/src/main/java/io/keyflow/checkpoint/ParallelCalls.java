@@ -58,12 +58,15 @@ public final class ParallelCalls {
     }
   }
 
+  /** No index is skipped, so a call may wait for earlier ones. */
+  private int takeIndex() {
+    return firstFailure.get() == null ? nextIndex.getAndIncrement() : callCount;
+  }
+
   private void runRemainingCalls() {
     activity.readLock().lock();
     try {
-      for (int index = nextIndex.getAndIncrement();
-          index < callCount && firstFailure.get() == null;
-          index = nextIndex.getAndIncrement()) {
+      for (int index = takeIndex(); index < callCount; index = takeIndex()) {
         call.run(index);
       }
     } catch (IOException | RuntimeException | Error failure) {

@@ -120,6 +120,12 @@ public final class KeyedOperatorFactory<O> {
     return stores.createDetachedKeyGroup(keyGroup);
   }
 
+  /** Begins an empty key group of a savepoint, whose hot keys take at most {@code maxHotBytes}. */
+  public KeyGroupBuilder createKeyGroupBuilder(
+      int keyGroup, long maxHotBytes, KeyGroupBuilder.SegmentSink segments) {
+    return new KeyGroupBuilder(stores, slots, keyGroup, maxHotBytes, segments);
+  }
+
   /** Returns a loader of backup copies that any operator of this factory can adopt. */
   public CopyLoader createCopyLoader() {
     return stores.createCopyLoader();

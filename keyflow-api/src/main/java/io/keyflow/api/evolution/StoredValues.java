@@ -1,9 +1,12 @@
 package io.keyflow.api.evolution;
 
 import io.keyflow.api.codec.ByteReader;
+import io.keyflow.api.codec.ByteWriter;
 import io.keyflow.api.codec.Codec;
 import io.keyflow.api.codec.Codecs;
+import io.keyflow.api.codec.DecodeException;
 import io.keyflow.api.codec.JsonNumber;
+import io.keyflow.api.codec.JsonReader;
 import io.keyflow.api.codec.JsonWriter;
 import io.keyflow.api.codec.Schema;
 import java.util.Base64;
@@ -24,6 +27,20 @@ public final class StoredValues {
       output.writeString(Base64.getEncoder().encodeToString(input.readBytes(input.getRemaining())));
     } else {
       renderValue(schema, input, output);
+    }
+  }
+
+  /**
+   * Appends the binary form of the next value of {@code input}, which is JSON as {@link
+   * #renderJson} writes it. Only the type's codec can tell whether the result is a valid value.
+   *
+   * @throws DecodeException if the JSON does not fit {@code schema}, or has an unknown field
+   */
+  public static void parseJson(Schema schema, JsonReader input, ByteWriter output) {
+    if (containsOpaqueType(schema)) {
+      output.writeBytes(Codecs.of(byte[].class).readJson(input));
+    } else {
+      StoredJsonParser.parseValue(schema, input, output);
     }
   }
 

@@ -27,23 +27,36 @@ final class LineSplitter extends SimpleChannelInboundHandler<ByteBuf> {
   }
 
   private final Listener listener;
+  private final InputStream input;
+  private final EmbeddedChannel channel;
+  private final byte[] chunk = new byte[1 << 16];
   private long lineNumber;
 
-  private LineSplitter(Listener listener) {
+  LineSplitter(InputStream input, int maxLineSizeBytes, Listener listener) {
+    this.input = input;
     this.listener = listener;
+    channel = new EmbeddedChannel(new LineBasedFrameDecoder(maxLineSizeBytes), this);
   }
 
   static void splitLines(InputStream input, int maxLineSizeBytes, Listener listener)
       throws IOException {
-    var channel =
-        new EmbeddedChannel(
-            new LineBasedFrameDecoder(maxLineSizeBytes), new LineSplitter(listener));
-    byte[] chunk = new byte[1 << 16];
-    for (int length = input.read(chunk); length >= 0; length = input.read(chunk)) {
-      channel.writeInbound(Unpooled.copiedBuffer(chunk, 0, length));
+    var splitter = new LineSplitter(input, maxLineSizeBytes, listener);
+    boolean hasMoreInput = true;
+    while (hasMoreInput) {
+      hasMoreInput = splitter.splitNextChunk();
     }
-    channel.writeInbound(Unpooled.wrappedBuffer(new byte[] {'\n'}));
-    channel.finishAndReleaseAll();
+  }
+
+  /** Passes on the lines that one read completes. Returns false once the input has ended. */
+  boolean splitNextChunk() throws IOException {
+    int length = channel.isOpen() ? input.read(chunk) : -1;
+    if (length >= 0) {
+      channel.writeInbound(Unpooled.copiedBuffer(chunk, 0, length));
+    } else if (channel.isOpen()) {
+      channel.writeInbound(Unpooled.wrappedBuffer(new byte[] {'\n'}));
+      channel.finishAndReleaseAll();
+    }
+    return length >= 0;
   }
 
   @Override

@@ -4,6 +4,8 @@ import static java.util.Objects.requireNonNull;
 
 import io.keyflow.api.codec.DecodeException;
 import io.keyflow.api.connector.CheckpointStore;
+import io.keyflow.api.evolution.JobSchema;
+import io.keyflow.api.evolution.StageSchema;
 import io.keyflow.checkpoint.CheckpointReader;
 import io.keyflow.checkpoint.ManifestStore;
 import io.keyflow.checkpoint.Savepoints;
@@ -25,7 +27,6 @@ import java.io.BufferedOutputStream;
 import java.io.FileDescriptor;
 import java.io.FileOutputStream;
 import java.io.IOException;
-import java.io.OutputStream;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -36,7 +37,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -65,6 +65,12 @@ public final class InspectCommand implements Runnable {
   private Optional<String> exportFile = Optional.empty();
 
   @Option(
+      names = "--stage",
+      paramLabel = "NAME",
+      description = "Limits --export, and its verification, to this stage. Can be repeated.")
+  private List<String> stageNames = new ArrayList<>();
+
+  @Option(
       names = "--positions",
       description =
           "Prints only the input positions, as the JSON Lines that `keyflow restore --positions` reads.")
@@ -82,6 +88,9 @@ public final class InspectCommand implements Runnable {
   public void run() {
     if (printsPositions && exportFile.isPresent()) {
       throw new ConfigException("--positions and --export exclude each other");
+    }
+    if (!stageNames.isEmpty() && exportFile.isEmpty()) {
+      throw new ConfigException("--stage needs --export");
     }
     try (CheckpointStore store = openStore()) {
       var manifests = new ManifestStore(store);
@@ -124,8 +133,11 @@ public final class InspectCommand implements Runnable {
   }
 
   private long scanState(CheckpointReader reader) {
-    try (OutputStream export = openExport()) {
-      long storedBytes = new StateScanner(reader, export).scanStages();
+    List<StageSchema> stages = selectStages(reader.getManifest());
+    try {
+      var scanner = new StateScanner(reader);
+      long storedBytes =
+          exportFile.isEmpty() ? scanner.verifyStages(stages) : exportStages(scanner, stages);
       reader.verifyOutput();
       return storedBytes;
     } catch (IOException e) {
@@ -133,21 +145,44 @@ public final class InspectCommand implements Runnable {
     }
   }
 
-  private @Nullable OutputStream openExport() throws IOException {
-    if (exportFile.isEmpty()) {
-      return null;
+  private List<StageSchema> selectStages(Manifest manifest) {
+    List<StageSchema> stages =
+        JobSchema.fromBytes(manifest.getJob().getSchema().toByteArray()).stages();
+    List<String> storedNames = stages.stream().map(StageSchema::name).toList();
+    for (String name : stageNames) {
+      if (!storedNames.contains(name)) {
+        throw new ConfigException(
+            "--stage is '%s', expected one of %s".formatted(name, storedNames));
+      }
     }
-    return new BufferedOutputStream(
-        isExportingToStandardOutput()
-            ? new FileOutputStream(FileDescriptor.out)
-            : Files.newOutputStream(Path.of(exportFile.get()), StandardOpenOption.CREATE_NEW));
+    return stages.stream()
+        .filter(stage -> stageNames.isEmpty() || stageNames.contains(stage.name()))
+        .toList();
+  }
+
+  /** Leaves no incomplete file, which an import could not tell from a complete one. */
+  private long exportStages(StateScanner scanner, List<StageSchema> stages) throws IOException {
+    if (isExportingToStandardOutput()) {
+      try (var output = new BufferedOutputStream(new FileOutputStream(FileDescriptor.out))) {
+        return scanner.exportStages(stages, output);
+      }
+    }
+    Path path = Path.of(exportFile.orElseThrow());
+    var output =
+        new BufferedOutputStream(Files.newOutputStream(path, StandardOpenOption.CREATE_NEW));
+    try (output) {
+      return scanner.exportStages(stages, output);
+    } catch (IOException | RuntimeException failure) {
+      Files.deleteIfExists(path);
+      throw failure;
+    }
   }
 
   private boolean isExportingToStandardOutput() {
     return exportFile.equals(Optional.of("-"));
   }
 
-  private static String describeCheckpoint(Manifest manifest, long storedBytes) {
+  private String describeCheckpoint(Manifest manifest, long storedBytes) {
     List<List<String>> rows = new ArrayList<>();
     rows.add(List.of("SOURCE", "SPLIT", "NEXT OFFSET"));
     for (var split : manifest.getInput().getSplitsList()) {
@@ -157,8 +192,12 @@ public final class InspectCommand implements Runnable {
               split.getId().getSplit(),
               Long.toString(split.getNextOffset())));
     }
+    for (var offset : manifest.getImportedOffsetsList()) {
+      rows.add(
+          List.of(offset.getSource(), offset.getPartition(), Long.toString(offset.getOffset())));
+    }
     return """
-        Checkpoint %d of cluster %s is valid.
+        Checkpoint %d of cluster %s is valid%s.
         Triggered: %s
         Job:       %s (fingerprint %s)
         State:     %d bytes, stored as %d bytes in %d objects
@@ -168,6 +207,7 @@ public final class InspectCommand implements Runnable {
         .formatted(
             manifest.getCheckpointId(),
             manifest.getClusterId(),
+            stageNames.isEmpty() ? "" : " in stages " + stageNames,
             Instant.ofEpochMilli(manifest.getTriggerTimeMillis()),
             manifest.getJob().getName(),
             manifest.getJob().getFingerprint(),

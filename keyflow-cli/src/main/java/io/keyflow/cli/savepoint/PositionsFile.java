@@ -3,6 +3,7 @@ package io.keyflow.cli.savepoint;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.keyflow.coordinator.restore.SplitOffset;
+import io.keyflow.protocol.manifest.ImportedOffset;
 import io.keyflow.protocol.manifest.Manifest;
 import io.keyflow.protocol.manifest.SplitId;
 import io.keyflow.protocol.manifest.SplitPosition;
@@ -37,6 +38,9 @@ final class PositionsFile {
    */
   static void writePositions(Manifest manifest, OutputStream output) throws IOException {
     var lines = new StringBuilder();
+    for (ImportedOffset offset : manifest.getImportedOffsetsList()) {
+      lines.append(JSON.writeValueAsString(SplitOffset.fromMessage(offset))).append('\n');
+    }
     for (SplitPosition split : manifest.getInput().getSplitsList()) {
       SplitId id = split.getId();
       if (manifest.getJob().getSourcesList().contains(id.getSource())) {

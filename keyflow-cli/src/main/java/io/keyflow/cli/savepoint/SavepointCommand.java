@@ -4,6 +4,7 @@ import io.keyflow.cli.CommandException;
 import io.keyflow.cli.admin.AdminClient;
 import io.keyflow.cli.admin.ClusterOptions;
 import io.keyflow.coordinator.savepoint.SavepointRequest;
+import io.keyflow.runtime.config.ConfigException;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -13,7 +14,8 @@ import tools.jackson.databind.JsonNode;
 /** {@code keyflow savepoint}. */
 @Command(
     name = "savepoint",
-    description = "Writes a self-contained copy of the job's state and input positions.")
+    description = "Writes a self-contained copy of the job's state and input positions.",
+    subcommands = ImportCommand.class)
 public final class SavepointCommand implements Runnable {
   private static final String STOPPED_MESSAGE =
       "The job is stopped. `keyflow resume` continues it.";
@@ -21,6 +23,7 @@ public final class SavepointCommand implements Runnable {
   @Mixin private ClusterOptions clusterOptions = new ClusterOptions();
 
   @Parameters(
+      arity = "0..1",
       paramLabel = "URI",
       description = "An empty directory or s3://BUCKET/PREFIX that the coordinators can write.")
   private String uri = "";
@@ -30,6 +33,9 @@ public final class SavepointCommand implements Runnable {
 
   @Override
   public void run() {
+    if (uri.isEmpty()) {
+      throw new ConfigException("Missing required parameter: 'URI'");
+    }
     var request = new SavepointRequest(RemoteOperation.resolveUri(uri), stop);
     JsonNode result;
     try {

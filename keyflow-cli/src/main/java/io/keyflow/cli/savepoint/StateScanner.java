@@ -1,10 +1,11 @@
 package io.keyflow.cli.savepoint;
 
-import io.keyflow.api.evolution.JobSchema;
 import io.keyflow.api.evolution.StageSchema;
 import io.keyflow.checkpoint.CheckpointReader;
+import io.keyflow.checkpoint.ParallelCalls;
 import io.keyflow.checkpoint.SegmentCopier;
 import io.keyflow.operators.StateExporter;
+import io.keyflow.state.DetachedKeyGroup;
 import io.keyflow.state.cold.SegmentUsage;
 import io.keyflow.worker.restore.KeyGroupBatches;
 import java.io.IOException;
@@ -12,51 +13,80 @@ import java.io.OutputStream;
 import java.io.UncheckedIOException;
 import java.security.SecureRandom;
 import java.util.BitSet;
-import org.jspecify.annotations.Nullable;
+import java.util.List;
+import java.util.concurrent.Executor;
 
 /**
- * Rebuilds every key group of a checkpoint as a worker would, which verifies it, and optionally
- * exports it. Only one batch of key groups is in memory at a time.
+ * Rebuilds the key groups of a checkpoint as a worker would, which verifies them. Only one batch of
+ * key groups is in memory at a time.
  */
 final class StateScanner {
+  private static final int MAX_EXPORT_THREAD_COUNT = 16;
 
   private final CheckpointReader reader;
-  private final @Nullable OutputStream export;
+  private final Executor executor = task -> Thread.ofPlatform().daemon().start(task);
 
-  StateScanner(CheckpointReader reader, @Nullable OutputStream export) {
+  StateScanner(CheckpointReader reader) {
     this.reader = reader;
-    this.export = export;
   }
 
-  /** Returns the stored size of the blocks that it has read. */
-  long scanStages() throws IOException {
+  /** Verifies {@code stages} and all segments, and returns the stored size of the blocks. */
+  long verifyStages(List<StageSchema> stages) throws IOException {
     long storedBytes = 0;
-    OutputStream output = export;
-    byte[] schema = reader.getManifest().getJob().getSchema().toByteArray();
-    for (StageSchema stage : JobSchema.fromBytes(schema).stages()) {
-      var exporter = new StateExporter(stage, new SecureRandom().nextLong());
-      var batches = new KeyGroupBatches(reader, stage.name(), exporter);
-      for (BitSet batch : batches.listBatches()) {
-        storedBytes +=
-            batches.scanBatch(
-                batch,
-                keyGroup -> {
-                  for (SegmentUsage segment : keyGroup.listSegments()) {
-                    reader.checkSegmentListed(segment);
-                  }
-                  if (output != null) {
-                    exporter.exportKeyGroup(
-                        keyGroup, reader::readSegment, line -> writeLine(output, line));
-                  }
-                });
-      }
+    for (StageSchema stage : stages) {
+      storedBytes += scanStage(stage.name(), createExporter(stage), this::checkSegmentsListed);
     }
-    if (output == null) {
-      new SegmentCopier(
-              reader.getStore(), reader.getManifest(), Thread.ofPlatform().daemon()::start, _ -> {})
-          .verifySegments();
+    new SegmentCopier(reader.getStore(), reader.getManifest(), executor, _ -> {}).verifySegments();
+    return storedBytes;
+  }
+
+  /** Verifies and exports {@code stages}, and returns the stored size of their blocks. */
+  long exportStages(List<StageSchema> stages, OutputStream output) throws IOException {
+    long storedBytes = 0;
+    for (StageSchema stage : stages) {
+      StateExporter exporter = createExporter(stage);
+      storedBytes +=
+          scanStage(stage.name(), exporter, batch -> exportKeyGroups(exporter, batch, output));
     }
     return storedBytes;
+  }
+
+  private static StateExporter createExporter(StageSchema stage) {
+    return new StateExporter(stage, new SecureRandom().nextLong());
+  }
+
+  private long scanStage(String stage, StateExporter exporter, KeyGroupBatches.Visitor visitor)
+      throws IOException {
+    long storedBytes = 0;
+    var batches = new KeyGroupBatches(reader, stage, exporter);
+    for (BitSet batch : batches.listBatches()) {
+      storedBytes += batches.scanBatch(batch, visitor);
+    }
+    return storedBytes;
+  }
+
+  private void checkSegmentsListed(List<DetachedKeyGroup> keyGroups) throws IOException {
+    for (DetachedKeyGroup keyGroup : keyGroups) {
+      for (SegmentUsage segment : keyGroup.listSegments()) {
+        reader.checkSegmentListed(segment);
+      }
+    }
+  }
+
+  private void exportKeyGroups(
+      StateExporter exporter, List<DetachedKeyGroup> keyGroups, OutputStream output)
+      throws IOException {
+    var parts = new OrderedOutput(output);
+    ParallelCalls.runCalls(
+        executor,
+        Math.min(MAX_EXPORT_THREAD_COUNT, Runtime.getRuntime().availableProcessors()),
+        keyGroups.size(),
+        index -> {
+          try (OutputStream part = parts.openPart(index)) {
+            exporter.exportKeyGroup(
+                keyGroups.get(index), reader::readSegment, line -> writeLine(part, line));
+          }
+        });
   }
 
   private static void writeLine(OutputStream output, byte[] line) {

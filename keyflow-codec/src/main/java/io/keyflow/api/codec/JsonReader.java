@@ -7,6 +7,7 @@ import static io.keyflow.api.codec.DecimalDigits.parseWord;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.util.Objects;
+import java.util.function.Consumer;
 
 /**
  * A reusable, strict (RFC 8259) cursor over a UTF-8 JSON document, driven by a codec that knows the
@@ -51,6 +52,14 @@ public final class JsonReader {
       expectEndOfInput();
     }
     return value;
+  }
+
+  /** Like the other form, for a {@code parser} that reads the value by itself. */
+  public void readDocument(byte[] source, Consumer<JsonReader> parser) {
+    copyDocument(source, 0, source.length);
+    tryReadLiteral(BYTE_ORDER_MARK);
+    parser.accept(this);
+    expectEndOfInput();
   }
 
   private void copyDocument(byte[] source, int offset, int length) {

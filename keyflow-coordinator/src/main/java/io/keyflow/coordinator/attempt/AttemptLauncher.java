@@ -223,7 +223,7 @@ final class AttemptLauncher {
   WaitReason describeShortage(List<WorkerSession> workers) {
     return new WaitReason(
         WaitReason.Code.INSUFFICIENT_MEMORY,
-        "The %d available workers have capacity for %d bytes of state, which cannot hold the job's state (%d bytes at the latest checkpoint). Add workers or memory."
+        "The %d available workers have capacity for %d bytes of state, which cannot hold the job's state (%d bytes at the latest checkpoint). Add workers or memory, which can be removed once cold keys have moved to the disks. For a savepoint, `keyflow inspect --export` and `keyflow savepoint import` make its keys cold without a cluster."
             .formatted(
                 workers.size(),
                 workers.stream().mapToLong(WorkerSession::getStateCapacityBytes).sum(),

@@ -122,7 +122,9 @@ public final class RestoreProcedure {
       activity =
           Optional.of(takeoverCheck.checkStopped(metadata.getClusterId(), predecessorId.get()));
     }
-    RestorePlan plan = createPlan(request, metadata, predecessorId);
+    RestorePlan plan =
+        createPlan(
+            request.addImportedPositions(readImportedPositions(request)), metadata, predecessorId);
     JobDescriptor job = selectJob(plan);
     RestoreResult result;
     try (var _ = context.jobs().pinJar(job.getCode().getJarName())) {
@@ -151,6 +153,20 @@ public final class RestoreProcedure {
           operations, OutputRecords.REJECTED_SINK, result.checkpointId());
     }
     return result;
+  }
+
+  private List<SplitOffset> readImportedPositions(RestoreRequest request) throws IOException {
+    if (request.uri() == null) {
+      return List.of();
+    }
+    try (CheckpointStore source = storeFactory.apply(request.uri())) {
+      return Savepoints.isSavepoint(source)
+          ? new ManifestStore(source)
+              .readManifest(Savepoints.MANIFEST_NAME).getImportedOffsetsList().stream()
+                  .map(SplitOffset::fromMessage)
+                  .toList()
+          : List.of();
+    }
   }
 
   /** A cluster that has lost its log continues with the job that was deployed before (J1). */

@@ -3,9 +3,11 @@ package io.keyflow.coordinator.restore;
 import static java.util.Objects.requireNonNullElse;
 
 import io.keyflow.api.evolution.Removals;
+import io.keyflow.coordinator.status.WaitReason;
 import java.time.Instant;
 import java.time.OffsetDateTime;
 import java.time.format.DateTimeParseException;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
@@ -112,6 +114,39 @@ public record RestoreRequest(
         null,
         null,
         null);
+  }
+
+  /**
+   * Adds the positions of an imported savepoint, for the sources of which this request has none.
+   */
+  RestoreRequest addImportedPositions(List<SplitOffset> imported) throws RestoreException {
+    if (imported.isEmpty()) {
+      return this;
+    }
+    if (positionsAt != null) {
+      throw new RestoreException(
+          WaitReason.Code.SOURCE_DATA_LOST,
+          "%s was imported with positions, which --positions-at cannot replace. Use --positions FILE"
+              .formatted(uri));
+    }
+    List<SplitOffset> merged = new ArrayList<>(requireNonNullElse(positions, List.of()));
+    Set<String> givenSources = Set.copyOf(merged.stream().map(SplitOffset::source).toList());
+    imported.stream()
+        .filter(offset -> !givenSources.contains(offset.source()))
+        .forEach(merged::add);
+    return new RestoreRequest(
+        uri,
+        checkpointId,
+        empty,
+        skipMissingInput,
+        discardUnpublishedOutput,
+        takeOver,
+        merged,
+        null,
+        null,
+        dropStages,
+        dropStates,
+        configuredJob);
   }
 
   Removals getRemovals() {

@@ -1,6 +1,7 @@
 package io.keyflow.coordinator.restore;
 
 import com.fasterxml.jackson.annotation.JsonCreator;
+import io.keyflow.protocol.manifest.ImportedOffset;
 import java.util.List;
 import java.util.Set;
 import tools.jackson.databind.JsonNode;
@@ -13,6 +14,18 @@ import tools.jackson.databind.JsonNode;
  */
 public record SplitOffset(String source, String partition, long offset) {
   private static final List<String> FIELD_NAMES = List.of("source", "partition", "offset");
+
+  public static SplitOffset fromMessage(ImportedOffset message) {
+    return new SplitOffset(message.getSource(), message.getPartition(), message.getOffset());
+  }
+
+  public ImportedOffset toMessage() {
+    return ImportedOffset.newBuilder()
+        .setSource(source)
+        .setPartition(partition)
+        .setOffset(offset)
+        .build();
+  }
 
   /** Converts {@code json} without coercion, so that an offset such as 1.5 is refused. */
   @JsonCreator(mode = JsonCreator.Mode.DELEGATING)

@@ -286,6 +286,19 @@ public final class KeyTransaction implements KeyState {
     timerWriter.commitWrites();
   }
 
+  /** Like {@link #commit}, for a hot or new key whose version and timestamp the caller knows. */
+  public void commitImport(long version, long timestamp) {
+    boolean hasState = prepareChange(timestamp);
+    if (hasStateWrites) {
+      change.setVersionAndTimestamp(version, timestamp);
+      group.getLock().beginWrite();
+      writeState(hasState);
+      group.getLock().endWrite();
+      Compaction.compactAfterWrite(group);
+    }
+    timerWriter.commitWrites();
+  }
+
   /**
    * Like {@link #commit}, for writes to an existing key that no reader can observe. The key keeps
    * its version and its timestamp.

@@ -11,6 +11,7 @@ import io.keyflow.operators.record.RecordOrigin;
 import io.keyflow.protocol.manifest.SplitId;
 import io.keyflow.routing.KeyGroups;
 import io.keyflow.runtime.Failures;
+import io.keyflow.state.DetachedKeyGroup;
 import io.keyflow.worker.task.RejectedRecord;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -77,11 +78,13 @@ public final class HeldEventScanner implements HeldEventReader {
       batch.andNot(omitted);
       batches.scanBatch(
           batch,
-          keyGroup -> {
-            List<StoredHeldEvent> events = exporter.listHeldEvents(keyGroup);
-            omitted.set(keyGroup.getKeyGroup(), events.isEmpty());
-            for (StoredHeldEvent event : events) {
-              visitor.visitEvent(createRecord(stage.name(), event).getJson());
+          keyGroups -> {
+            for (DetachedKeyGroup keyGroup : keyGroups) {
+              List<StoredHeldEvent> events = exporter.listHeldEvents(keyGroup);
+              omitted.set(keyGroup.getKeyGroup(), events.isEmpty());
+              for (StoredHeldEvent event : events) {
+                visitor.visitEvent(createRecord(stage.name(), event).getJson());
+              }
             }
           });
     }

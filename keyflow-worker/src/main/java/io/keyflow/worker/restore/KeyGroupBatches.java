@@ -15,10 +15,10 @@ import java.util.TreeMap;
 public record KeyGroupBatches(CheckpointReader reader, String stageName, StateExporter exporter) {
   private static final long BATCH_SIZE_BYTES = 256L << 20;
 
-  /** Receives a key group that is valid only during the call. */
+  /** Receives key groups in ascending order, which are valid only during the call. */
   @FunctionalInterface
   public interface Visitor {
-    void visitKeyGroup(DetachedKeyGroup keyGroup) throws IOException;
+    void visitKeyGroups(List<DetachedKeyGroup> keyGroups) throws IOException;
   }
 
   public List<BitSet> listBatches() {
@@ -47,9 +47,7 @@ public record KeyGroupBatches(CheckpointReader reader, String stageName, StateEx
                 .computeIfAbsent(entry.keyGroup(), exporter::createDetachedKeyGroup)
                 .applyBlock(checkpointId, content, entry.rawSizeBytes());
           });
-      for (DetachedKeyGroup keyGroup : keyGroups.values()) {
-        visitor.visitKeyGroup(keyGroup);
-      }
+      visitor.visitKeyGroups(List.copyOf(keyGroups.values()));
       return storedBytes[0];
     } finally {
       keyGroups.values().forEach(DetachedKeyGroup::close);
