@@ -78,6 +78,7 @@ public final class StatusCommand extends ReportCommand {
                 .formatted(underprotectedCount));
       }
     }
+    text.append(describeMissingSegments(status));
     JsonNode balance = status.path("balance");
     if (balance.path("load_ratio").asDouble(0) > 0 || balance.path("size_ratio").asDouble(0) > 0) {
       text.append(
@@ -119,6 +120,23 @@ public final class StatusCommand extends ReportCommand {
       text.append("\nReduced redundancy: %s\n".formatted(SafeText.escapeLine(gap.asString())));
     }
     return text.toString();
+  }
+
+  private static String describeMissingSegments(JsonNode status) {
+    var text = new StringBuilder();
+    for (JsonNode worker : status.path("workers")) {
+      long missingMebibytes = worker.path("missing_segment_bytes").asLong(0) >> 20;
+      long seconds = worker.path("segment_download_seconds").asLong(0);
+      if (missingMebibytes > 0) {
+        text.append(
+            "The disk of %s lacks %d MiB of cold keys, which only the store has. %s\n"
+                .formatted(
+                    worker.path("name").asString(),
+                    missingMebibytes,
+                    seconds < 0 ? "The download makes no progress." : "The download takes about %d s.".formatted(seconds)));
+      }
+    }
+    return text.isEmpty() ? "" : "\n" + text;
   }
 
   private static String describeJob(JsonNode status) {

@@ -82,7 +82,7 @@ public final class ImportCommand implements Runnable {
       names = "--temporary-directory",
       paramLabel = "D",
       description = "Needs room for the state in binary form. Default: ${DEFAULT-VALUE}.")
-  private Path temporaryDirectory = Path.of(System.getProperty("java.io.tmpdir"));
+  private Path temporaryDirectory = Path.of(System.getProperty("java.io.tmpdir", "."));
 
   @Option(
       names = "--config",

@@ -168,7 +168,7 @@ final class StateLineParser {
                   (name, _) -> {
                     checkFieldName(name, fieldNames);
                     Codec<?> codec = name.equals("key") ? keyCodec : valueCodec;
-parseValue(codec, input);
+                    parseValue(codec, input);
                     entry[fieldNames.indexOf(name)] = scratch.toByteArray();
                   });
           checkPresent(names, fieldNames);

@@ -83,7 +83,7 @@ class SavepointImportTest {
       JobBuilder.buildGraph(
           job ->
               job.readJson("events", Box.class)
-                  .keyBy(box -> "k" + box.width())
+                  .keyBy(box -> "k" + box.width(), Box.class, box -> box)
                   .<String>process("s", (_, _) -> {})
                   .withState(ITEM, LOG, COUNTS, NAMES)
                   .withTimeToLive(Duration.ofDays(1))

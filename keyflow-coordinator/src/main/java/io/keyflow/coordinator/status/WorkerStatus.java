@@ -13,6 +13,8 @@ import java.util.List;
  * @param stateBytes the state in memory
  * @param coldKeyCount the part of {@code keyCount} that is on disk
  * @param coldBytes the compressed size of those keys
+ * @param missingSegmentBytes the segments of its key groups and backups that its disk lacks
+ * @param segmentDownloadSeconds the expected time until it has them, or -1 without progress
  * @param load the average that plans use: records read and processed per second, or 0
  */
 public record WorkerStatus(
@@ -37,6 +39,9 @@ public record WorkerStatus(
     long keyCount,
     long coldKeyCount,
     long coldBytes,
+    long cachedSegmentBytes,
+    long missingSegmentBytes,
+    long segmentDownloadSeconds,
     long bufferedBytes,
     long sourceLagRecords,
     List<HotKey> hotKeys) {
