@@ -1,5 +1,7 @@
 package io.keyflow.operators;
 
+import static java.util.Objects.requireNonNull;
+
 import io.keyflow.api.codec.ByteReader;
 import io.keyflow.api.codec.ByteWriter;
 import io.keyflow.api.codec.JsonWriter;
@@ -7,6 +9,7 @@ import io.keyflow.api.codec.Schema;
 import io.keyflow.api.evolution.JobSchema;
 import io.keyflow.api.evolution.StageSchema;
 import io.keyflow.api.evolution.StateSchema;
+import io.keyflow.api.evolution.StoredKeyFormat;
 import io.keyflow.api.evolution.StoredValues;
 import io.keyflow.api.time.TimeDomain;
 import io.keyflow.operators.call.FunctionContext;
@@ -21,8 +24,11 @@ import io.keyflow.state.store.StoredKey;
 import io.keyflow.state.store.StoredTimer;
 import io.keyflow.state.table.HeldIndex;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Function;
 
@@ -101,7 +107,7 @@ public final class StateExporter {
     json.beginObject();
     for (int slot = 0; slot < stage.states().size(); slot++) {
       ByteReader elements = key.elementsBySlot().get(slot);
-      if (elements.hasRemaining()) {
+      if (elements.hasRemaining() && !stage.states().get(slot).isDropped()) {
         renderState(stage.states().get(slot), elements, json);
       }
     }
@@ -160,20 +166,37 @@ public final class StateExporter {
       return;
     }
     json.beginArray();
-    while (elements.hasRemaining()) {
+    ByteReader ordered =
+        state.kind() == StateSchema.Kind.SORTED_MAP ? sortEntries(state, elements) : elements;
+    while (ordered.hasRemaining()) {
       json.beginElement();
       if (state.keySchema() == null) {
-        renderElement(state.valueSchema(), elements, json);
+        renderElement(state.valueSchema(), ordered, json);
       } else {
         json.beginObject();
         json.writeName("key");
-        renderElement(state.keySchema(), elements, json);
+        renderElement(state.keySchema(), ordered, json);
         json.writeName("value");
-        renderElement(state.valueSchema(), elements, json);
+        renderElement(state.valueSchema(), ordered, json);
         json.endObject();
       }
     }
     json.endArray();
+  }
+
+  private static ByteReader sortEntries(StateSchema state, ByteReader entries) {
+    StoredKeyFormat keyFormat = requireNonNull(state.createKeyFormat());
+    Map<byte[], byte[]> entriesBySortKey = new TreeMap<>(Arrays::compareUnsigned);
+    while (entries.hasRemaining()) {
+      int start = entries.getPosition();
+      byte[] sortKey = keyFormat.toStoredKey(Elements.readElement(entries));
+      entries.skipBytes(entries.readVarInt());
+      entriesBySortKey.put(
+          sortKey, Arrays.copyOfRange(entries.getArray(), start, entries.getPosition()));
+    }
+    var sorted = new ByteWriter();
+    entriesBySortKey.values().forEach(sorted::writeBytes);
+    return new ByteReader().wrap(sorted.getArray(), 0, sorted.getPosition());
   }
 
   private static void renderElement(Schema schema, ByteReader elements, JsonWriter json) {

@@ -133,7 +133,9 @@ public final class StatusCommand extends ReportCommand {
                 .formatted(
                     worker.path("name").asString(),
                     missingMebibytes,
-                    seconds < 0 ? "The download makes no progress." : "The download takes about %d s.".formatted(seconds)));
+                    seconds < 0
+                        ? "The download makes no progress."
+                        : "The download takes about %d s.".formatted(seconds)));
       }
     }
     return text.isEmpty() ? "" : "\n" + text;

@@ -256,9 +256,9 @@ final class StatusReporter {
         statistics.getKeyCount(),
         statistics.getColdState().getKeyCount(),
         statistics.getColdState().getLiveBytes(),
-statistics.getSegmentCache().getCachedBytes(),
-statistics.getSegmentCache().getMissingBytes(),
-statistics.getSegmentCache().getDownloadSeconds(),
+        statistics.getSegmentCache().getCachedBytes(),
+        statistics.getSegmentCache().getMissingBytes(),
+        statistics.getSegmentCache().getDownloadSeconds(),
         statistics.getBufferedBytes(),
         statistics.getSourceLagRecords(),
         statistics.getHotKeysList().stream()

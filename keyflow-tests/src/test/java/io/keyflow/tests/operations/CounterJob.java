@@ -30,14 +30,14 @@ public final class CounterJob implements Job {
 
   @Override
   public void define(JobBuilder job) {
+    String label = job.getParameter("label", "text");
     switch (job.getParameter("version", "original")) {
       case "original" ->
           defineCounter(
               job,
               Original.class,
               new Original(0, "", 0),
-              (state, event) ->
-                  new Original(state.count() + 1, "text", state.idSum() + event.id()));
+              (state, event) -> new Original(state.count() + 1, label, state.idSum() + event.id()));
       case "upgraded" ->
           defineCounter(
               job,

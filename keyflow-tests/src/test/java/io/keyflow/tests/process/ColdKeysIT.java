@@ -100,7 +100,8 @@ class ColdKeysIT {
   /** Returns the number of files. Their owner may delete or rename any of them meanwhile. */
   private static int truncateSegments(LocalNode worker) throws IOException {
     int count = 0;
-    try (var files = Files.newDirectoryStream(Path.of(worker.dataDirectory(), "segments"))) {
+    try (var files =
+        Files.newDirectoryStream(Path.of(worker.dataDirectory(), "cache", "segments"))) {
       for (Path file : files) {
         Files.write(file, new byte[0]);
         count++;
