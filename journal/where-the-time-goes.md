@@ -65,3 +65,39 @@ Such a machine is now drained in the first handoff, whatever its load. That hand
 
 With 1.2M scans/s and 120,000 queries/s, the workers used 45 cores, and all served 531 ms after a loss: 100 ms later, all of it before the marker. The load machines were saturated, so the run is invalid and its 97.8% good queries say little.
 **No checkpoint was saved** in its 10 s of steady state, and the latest was 14 s old at the loss. The busy partition was not run: the generator cannot change the partitions' shares after a preload.
+
+## Run 2: commit be31f00e, seed 31019
+
+This commit has the earlier drain and [the kept parts of the log](kept-parts.md). The machines were others and noisier: their hosts withheld 19 of the workers' 200 cores. So **the two runs measure no gain**.
+Of ten cuts, one hit a drained machine. Again no promise was violated, all parcels were exact, and no rollback was needless. The run is invalid, because four losses had no 10 good seconds.
+
+| Phase, median of nine losses | Half | 90% | Last | Computing | Sending | Disk | Withheld | Idle |
+|---|---|---|---|---|---|---|---|---|
+| Has the attempt | 340 | 358 | 381 | 16% | 15% | 0% | 13% | 56% |
+| Has rolled back | 373 | 399 | 464 | 33% | 18% | 0% | 13% | 36% |
+| Has its lease | 413 | 417 | 444 | 19% | 15% | 0% | 12% | 54% |
+| Has caught up, and serves | 510 | 526 | 564 | 19% | 17% | 0% | 13% | 50% |
+
+| Loss | 1 | 2 | 3 | 4 | 5 | 6 | 7 | 8 | 9 |
+|---|---|---|---|---|---|---|---|---|---|
+| The last rollback, ms | 741 | 558 | 422 | 464 | 415 | 402 | 459 | 687 | 557 |
+| The median lease | 613 | 424 | 413 | 392 | 398 | 379 | 371 | 695 | 615 |
+| `serving_seconds` | 1.25 | 0.64 | 0.55 | 0.62 | 0.56 | 0.54 | 0.61 | 0.88 | 0.92 |
+| Recovery time, s | None | 11.5 | 5.9 | None | 14.5 | None | 0.57 | 13.6 | None |
+
+The median of 0.62 s is 2.4 times the limit. A query took 2.8 ms typically and 36 ms at the slowest 1%, and a scan 80 and 508 ms.
+
+- **Drains start at once.** Four machines at 59-72% were out 3-8 s after they were found, and a fifth after 12 s, behind another's drain. Outside the recoveries, no burst had over 1,900 late queries; run 1 had six larger ones.
+- **The log no longer starves.** 432 checkpoints completed and 3 were aborted. The longest gaps were 10.6 s in the preload and 6.8 s after it, against 221 s in the first fleet run.
+- The busy partition failed to start again, from an error in the run's own script, and remains unmeasured.
+
+The runs cost 71 and 84 core-hours, and that error 19 of those.
+
+## What stands in the way
+
+1. **The timeout**, 340 of about 560 ms. Only giving up the promise about outages of 250 ms shortens it.
+2. **The slowest survivor.** On noisy machines the rollback's tail is 65 ms, and everyone then waits for that machine twice: for the release of its lease (losses 1, 8 and 9), and for its marker.
+   Losses 1 and 9 came during the drain of a machine that had lost 70%. Shorter grants while a machine is suspected would bound the first wait at about 520 ms (calculated).
+3. **Bursts below the drain's limit.** A recovery time needs 10 s with at most 60 late queries each. Bursts of 500-1,800 came from machines that no rule drained, and two slow load machines added 19,000 of the run's 109,000.
+   A worker's stall delays its own keys whatever the cluster does, since backups answer no queries. The measure that would find the rest is the lateness that clients see for each machine, which workers cannot observe: the network's tunnel stalls outside them.
+4. **The cost of a wake-up.** A worker of `peyto` uses 148 ms a second in 583 wake-ups. Its query thread takes 52 ms for 300 queries, and the generator's client 110 µs for each, so most of it is these virtual machines' cost of a system call. Fewer, larger workers are the remedy.
