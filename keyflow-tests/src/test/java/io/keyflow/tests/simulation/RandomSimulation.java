@@ -40,7 +40,7 @@ public record RandomSimulation(long seed, int workerCount) {
   /** For a billion seeds from this one, most keys are cold, and the workers' disks fail too. */
   public static final int FIRST_COLD_SEED = 2_000_000_000;
 
-  /** From this seed on, a billion runs have indexes, and three in four of them deployments. */
+  /** From this seed on, a billion runs have indexes, three in four deployments, and a third cold keys. */
   public static final long FIRST_INDEX_SEED = 3_000_000_000L;
 
   private static final Duration FAULT_PERIOD = Duration.ofSeconds(10);
@@ -173,6 +173,9 @@ public record RandomSimulation(long seed, int workerCount) {
   }
 
   private boolean hasColdKeys() {
+    if (hasIndexes()) {
+      return seed / 4 % 3 == 2;
+    }
     return seed >= FIRST_COLD_SEED && seed - FIRST_COLD_SEED < 1_000_000_000;
   }
 
