@@ -445,7 +445,7 @@ public final class JobHarness implements AutoCloseable {
           (KeyedEdge<?, ?>) primary.outputs().get(primary.getIndexEdgePosition(index.ordinal()));
       StageRunner<?> generated = stages.get(edge.stageIndex());
       generated.runUntilIdle(Long.MIN_VALUE, timeMillis);
-      generated.setIndexReadable(!runner.listFilledIndexes().isEmpty());
+      generated.setIndexReadable(runner.isIndexFilled(index.ordinal()));
     }
   }
 

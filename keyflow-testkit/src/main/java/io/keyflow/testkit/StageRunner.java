@@ -6,6 +6,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import io.keyflow.api.codec.ByteWriter;
 import io.keyflow.api.evolution.JobSchema;
 import io.keyflow.api.evolution.StageSchema;
+import io.keyflow.api.graph.IndexNode;
 import io.keyflow.api.graph.StageNode;
 import io.keyflow.api.graph.View;
 import io.keyflow.operators.KeyedOperator;
@@ -88,10 +89,17 @@ final class StageRunner<O> implements AutoCloseable {
     }
   }
 
-  /** Returns the definition IDs of this stage's indexes, or none while it has yet to fill them. */
+  /** Returns the definition IDs of this stage's filled indexes. */
   List<String> listFilledIndexes() {
-    StageIndexes indexes = operator.getIndexes();
-    return indexes.getUnfilledKeyGroups().isEmpty() ? indexes.getDefinitionIds() : List.of();
+    return stage.indexes().stream()
+        .map(IndexNode::ordinal)
+        .filter(this::isIndexFilled)
+        .map(operator.getIndexes().getDefinitionIds()::get)
+        .toList();
+  }
+
+  boolean isIndexFilled(int ordinal) {
+    return operator.getIndexes().getUnfilledKeyGroups(ordinal).isEmpty();
   }
 
   void setIndexReadable(boolean isReadable) {
@@ -163,7 +171,9 @@ final class StageRunner<O> implements AutoCloseable {
       StageIndexes indexes = operator.getIndexes();
       indexes.startEpoch(
           keyGroups,
-          filledIndexes.containsAll(indexes.getDefinitionIds()) ? new BitSet() : keyGroups);
+          indexes.getDefinitionIds().stream()
+              .map(id -> filledIndexes.contains(id) ? keyGroups : new BitSet())
+              .toList());
     }
   }
 

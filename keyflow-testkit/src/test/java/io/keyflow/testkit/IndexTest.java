@@ -116,7 +116,7 @@ class IndexTest {
       sendScans(harness, "a A 1");
 
       assertThatThrownBy(() -> sendScans(harness, "a " + "x".repeat(70_000) + " 2"))
-          .hasMessageContaining("the limit is 65535");
+          .hasMessageContainingAll("Index 'at'", "the limit is 65535");
 
       assertThat(listKeys(harness, "A")).containsExactly("a");
     }
@@ -203,11 +203,18 @@ class IndexTest {
   void refusesReadsWhileTheFunctionFailsForAnExistingKey() {
     var isFailing = new AtomicBoolean(true);
     try (var before = createHarness(_ -> {}, TIME_TO_LIVE);
-        var after = createHarness(failWhile(isFailing))) {
+        var after =
+            createHarness(
+                stage ->
+                    stage
+                        .withIndex("at", Codecs.LONG, Codecs.STRING, failWhile(isFailing))
+                        .withIndex("healthy", Codecs.LONG, Codecs.STRING, BY_FACILITY),
+                TIME_TO_LIVE)) {
       sendScans(before, "a A 1");
 
       assertThatThrownBy(() -> after.restoreCheckpoint(before.takeCheckpoint()))
-          .hasMessageContaining("the index cannot be filled");
+          .hasMessageContaining("Index 'at' cannot be filled");
+      assertThat(after.queryJson("healthy", "A")).isPresent();
       assertThatThrownBy(() -> listKeys(after, "A")).hasMessageContaining("filled");
 
       isFailing.set(false);

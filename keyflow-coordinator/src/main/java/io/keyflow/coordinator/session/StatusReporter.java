@@ -50,6 +50,7 @@ final class StatusReporter {
           WaitReason.Code.PLANNED_MOVE,
           WaitReason.Code.COORDINATOR_CHANGE,
           WaitReason.Code.SLOW_VIEW,
+          WaitReason.Code.INDEX_FAILING,
           WaitReason.Code.CERTIFICATE_EXPIRING,
           WaitReason.Code.CREDENTIALS_INVALID,
           WaitReason.Code.UNHEALTHY_WORKER,

@@ -49,6 +49,7 @@ public record WaitReason(Code code, @Nullable String worker, String message) {
     RESTART_BACKOFF,
     LEASE_EXPIRY,
     SLOW_VIEW,
+    INDEX_FAILING,
     CERTIFICATE_EXPIRING,
     CREDENTIALS_INVALID,
     UNHEALTHY_WORKER,

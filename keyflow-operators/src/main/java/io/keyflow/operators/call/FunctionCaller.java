@@ -121,15 +121,15 @@ public final class FunctionCaller<O> {
   }
 
   /**
-   * Brings the index entries of the transaction's key up to date, without an event. Returns the
+   * Brings one index's entry of the transaction's key up to date, without an event. Returns the
    * failure, if any.
    */
-  public @Nullable Throwable updateIndexes() {
+  public @Nullable Throwable updateIndex(int ordinal) {
     metadata.set(0, 0, RecordLayout.NO_SPLIT, 0);
     Throwable failure = null;
     try {
       guard.beginCall();
-      requireNonNull(indexWriter).updateEntries(context, this::emitIndexUpdate);
+      requireNonNull(indexWriter).updateEntry(ordinal, context, this::emitIndexUpdate);
     } catch (Throwable e) {
       failure = e;
     }

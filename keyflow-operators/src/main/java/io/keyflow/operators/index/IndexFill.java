@@ -1,8 +1,10 @@
 package io.keyflow.operators.index;
 
+import io.keyflow.api.graph.IndexNode;
 import io.keyflow.operators.StageOperator;
 import io.keyflow.operators.call.CallTimeoutException;
 import io.keyflow.operators.call.FunctionCaller;
+import io.keyflow.operators.held.HeldKey;
 import io.keyflow.operators.record.KeyedFunctionException;
 import io.keyflow.operators.record.RecordMetadata;
 import io.keyflow.state.store.KeyScanner;
@@ -11,7 +13,7 @@ import java.util.BitSet;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Applies the index functions to every key of some key groups, between the stage's events. A key
+ * Applies one index's function to every key of some key groups, between the stage's events. A key
  * whose stored entries are right emits nothing, so a fill can be repeated. A key that an event
  * writes meanwhile gets its entries from that event.
  *
@@ -23,23 +25,36 @@ final class IndexFill {
   private static final long RETRY_DELAY_MILLIS = 5_000;
 
   private final String stageName;
+  private final IndexNode<?, ?> index;
   private final StageOperator<?> operator;
   private final KeyScanner scanner;
   private final KeyCursor cursor;
   private final BitSet unfilledKeyGroups;
   private boolean isInCall;
+  private @Nullable String failureMessage;
   private long retryMillis = Long.MIN_VALUE;
 
-  IndexFill(String stageName, StageOperator<?> operator, KeyedStore store, BitSet keyGroups) {
+  IndexFill(
+      String stageName,
+      IndexNode<?, ?> index,
+      StageOperator<?> operator,
+      KeyedStore store,
+      BitSet keyGroups) {
     this.stageName = stageName;
+    this.index = index;
     this.operator = operator;
     scanner = store.createKeyScanner();
     cursor = new KeyCursor(operator, store);
-    unfilledKeyGroups = (BitSet) keyGroups.clone();
+    unfilledKeyGroups = keyGroups;
   }
 
   BitSet getUnfilledKeyGroups() {
     return unfilledKeyGroups;
+  }
+
+  /** Returns why the fill has stopped, or null. */
+  @Nullable String getFailureMessage() {
+    return failureMessage;
   }
 
   /** Visits one key or lists one key group. Returns false if there is nothing to do now. */
@@ -73,9 +88,10 @@ final class IndexFill {
       return false;
     }
     isInCall = true;
-    @Nullable Throwable failure = caller.updateIndexes();
+    @Nullable Throwable failure = caller.updateIndex(index.ordinal());
     isInCall = false;
     if (failure == null) {
+      failureMessage = null;
       cursor.removeKey();
       return true;
     }
@@ -91,11 +107,10 @@ final class IndexFill {
         failure instanceof CallTimeoutException
             ? Long.MAX_VALUE
             : operator.getProcessingTime() + RETRY_DELAY_MILLIS;
-    var cause =
-        new IllegalStateException(
-            "An index function has failed, so the index cannot be filled and refuses reads: "
-                + failure.getClass().getName(),
-            failure);
+    failureMessage =
+        "Index '%s' cannot be filled and refuses reads, since its function fails for key '%.200s' of stage '%s': %s"
+            .formatted(index.name(), key, stageName, HeldKey.describeFailure(failure));
+    var cause = new IllegalStateException(failureMessage, failure);
     operator
         .getCaller()
         .getOutput()

@@ -12,6 +12,7 @@ import io.keyflow.api.graph.StageNode;
 import io.keyflow.api.index.IndexEntry;
 import io.keyflow.api.state.StateReader;
 import io.keyflow.operators.call.StateSlots;
+import io.keyflow.operators.record.UnroutableEventException;
 import io.keyflow.state.store.Elements;
 import io.keyflow.state.store.KeyTransaction;
 import java.util.Arrays;
@@ -53,19 +54,31 @@ public final class IndexWriter {
             .toArray();
   }
 
-  /** Calls the index functions, and stores and emits each entry that has changed. */
+  /** Calls {@link #updateEntry} for every index. */
   public void updateEntries(StateReader state, UpdateReceiver receiver) {
-    boolean hasState = hasJobState();
     for (int ordinal = 0; ordinal < entrySlots.length; ordinal++) {
-      StoredEntry entry = hasState ? computeEntry(indexes.get(ordinal), state) : null;
+      updateEntry(ordinal, state, receiver);
+    }
+  }
+
+  /** Calls an index's function, and stores and emits the entry if it has changed. */
+  public void updateEntry(int ordinal, StateReader state, UpdateReceiver receiver) {
+    IndexNode<?, ?> index = indexes.get(ordinal);
+    StoredEntry entry = hasJobState() ? computeEntry(index, state) : null;
+    try {
       if (!emitDifference(ordinal, readEntry(ordinal), entry, receiver)) {
-        continue;
+        return;
       }
-      if (entry == null) {
-        transaction.clearElements(entrySlots[ordinal]);
-      } else {
-        transaction.addElement(entrySlots[ordinal], STORED_ENTRY, entry);
-      }
+    } catch (UnroutableEventException e) {
+      throw new IllegalArgumentException(
+          "Index '%s' cannot send the entry to its indexed value: %s"
+              .formatted(index.name(), e.getMessage()),
+          e);
+    }
+    if (entry == null) {
+      transaction.clearElements(entrySlots[ordinal]);
+    } else {
+      transaction.addElement(entrySlots[ordinal], STORED_ENTRY, entry);
     }
   }
 

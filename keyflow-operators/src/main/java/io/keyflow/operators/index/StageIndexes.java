@@ -5,8 +5,11 @@ import io.keyflow.api.graph.IndexNode;
 import io.keyflow.api.graph.StageNode;
 import io.keyflow.operators.StageOperator;
 import io.keyflow.state.store.KeyedStore;
+import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Optional;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,7 +23,7 @@ public final class StageIndexes {
   private final StageOperator<?> operator;
   private final KeyedStore store;
   private final List<String> definitionIds;
-  private IndexFill fill;
+  private List<IndexFill> fills = List.of();
   private ExpirySweep sweep;
   private volatile boolean isReadable;
 
@@ -38,7 +41,7 @@ public final class StageIndexes {
         (served == null ? stage.indexes() : List.of(served))
             .stream().map(index -> createDefinitionId(index, schema, jobFingerprint)).toList();
     isReadable = served == null;
-    fill = new IndexFill(stage.name(), operator, store, new BitSet());
+
     sweep = new ExpirySweep(operator, store, new BitSet());
   }
 
@@ -64,20 +67,44 @@ public final class StageIndexes {
     this.isReadable = isReadable;
   }
 
-  /** Must precede the steps of a primary stage whenever its key groups may have been replaced. */
-  public void startEpoch(BitSet keyGroups, BitSet unfilledKeyGroups) {
-    fill = new IndexFill(stage.name(), operator, store, unfilledKeyGroups);
+  /**
+   * Must precede the steps of a primary stage whenever its key groups may have been replaced.
+   *
+   * @param filledKeyGroups for each index, those that need no fill
+   */
+  public void startEpoch(BitSet keyGroups, List<BitSet> filledKeyGroups) {
+    fills = new ArrayList<>();
+    for (IndexNode<?, ?> index : stage.indexes()) {
+      var unfilled = (BitSet) keyGroups.clone();
+      unfilled.andNot(filledKeyGroups.get(index.ordinal()));
+      fills.add(new IndexFill(stage.name(), index, operator, store, unfilled));
+    }
     sweep = new ExpirySweep(operator, store, keyGroups);
   }
 
   /** Returns a view that the steps change. */
-  public BitSet getUnfilledKeyGroups() {
-    return fill.getUnfilledKeyGroups();
+  public BitSet getUnfilledKeyGroups(int ordinal) {
+    return fills.get(ordinal).getUnfilledKeyGroups();
   }
 
-  /** Fills the entries of one key, unless the output is full. Returns false if it did nothing. */
+  /** Returns why a fill has stopped, if any has. */
+  public Optional<String> findFillFailure() {
+    return fills.stream().flatMap(fill -> Stream.ofNullable(fill.getFailureMessage())).findFirst();
+  }
+
+  /**
+   * Advances each fill by one key, unless the output is full, and returns false if none has. In
+   * step with each other, the fills share the loads of cold keys.
+   */
   public boolean runFillStep() {
-    return !operator.getCaller().getOutput().isFull() && fill.runStep(operator.getProcessingTime());
+    if (operator.getCaller().getOutput().isFull()) {
+      return false;
+    }
+    boolean hasAdvanced = false;
+    for (IndexFill fill : fills) {
+      hasAdvanced |= fill.runStep(operator.getProcessingTime());
+    }
+    return hasAdvanced;
   }
 
   /** Removes one expired key, unless the output is full. Returns false if it did nothing. */
@@ -93,7 +120,7 @@ public final class StageIndexes {
 
   /** Completes the abandoned call of a fill as failed. Returns false if none is in progress. */
   public boolean failCallInProgress(String key, Throwable failure) {
-    return fill.failCallInProgress(key, failure);
+    return fills.stream().anyMatch(fill -> fill.failCallInProgress(key, failure));
   }
 
   /** The generation and the slot tell an index from a dropped one of the same name. */

@@ -36,7 +36,8 @@ class IndexIT {
   private static final int KEY_COUNT = 60_000;
 
   /**
-   * Indexes each number by its remainder. The divisor 0 omits the index, and 7 changes its type.
+   * Indexes each number by its remainder. The divisor 0 omits the index, 7 changes its type, and 11
+   * fails for one key.
    */
   public static final class RemainderJob implements Job {
     private static final ValueStateDescriptor<Long> NUMBER =
@@ -68,6 +69,9 @@ class IndexIT {
     }
 
     private static <V> IndexEntry<Long, V> createEntry(long number, int divisor, V value) {
+      if (divisor == 11 && number == 12) {
+        throw new IllegalStateException("Injected fault");
+      }
       return new IndexEntry<>(String.valueOf(number % divisor), number, value);
     }
   }
@@ -98,6 +102,16 @@ class IndexIT {
 
       runKeyflow("restore", "--dir", clusterDirectory, withIndex).assertSuccess();
       assertComplete(client, 5);
+
+      runKeyflow(
+              "deploy", "--dir", clusterDirectory, jar, "--parameter=divisor=11", "--skip-warm-up")
+          .assertSuccess();
+      await()
+          .atMost(Duration.ofSeconds(30))
+          .untilAsserted(
+              () ->
+                  assertThat(runKeyflow("status", "--dir", clusterDirectory).assertSuccess())
+                      .contains("INDEX_FAILING", "key '12'"));
 
       runKeyflow("deploy", "--dir", clusterDirectory, jar, "--parameter=divisor=7").assertSuccess();
       assertComplete(client, 7);

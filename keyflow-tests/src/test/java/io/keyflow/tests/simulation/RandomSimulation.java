@@ -40,7 +40,10 @@ public record RandomSimulation(long seed, int workerCount) {
   /** For a billion seeds from this one, most keys are cold, and the workers' disks fail too. */
   public static final int FIRST_COLD_SEED = 2_000_000_000;
 
-  /** From this seed on, a billion runs have indexes, three in four deployments, and a third cold keys. */
+  /**
+   * From this seed on, a billion runs have indexes, three in four deployments, and a third cold
+   * keys.
+   */
   public static final long FIRST_INDEX_SEED = 3_000_000_000L;
 
   private static final Duration FAULT_PERIOD = Duration.ofSeconds(10);

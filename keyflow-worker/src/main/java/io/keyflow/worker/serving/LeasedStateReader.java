@@ -311,7 +311,7 @@ final class LeasedStateReader implements BackendReader {
           return false;
         }
         throw new ReadRefusedException(
-            "The index is being filled from the state. If this lasts, the workers' logs name the key for which its function fails.");
+            "The index is being filled from the state. If this lasts, see `keyflow status`.");
       }
       case TOO_LARGE -> throw new ReadSizeExceededException();
       case NOT_OWNED, BUSY, COLD -> {

@@ -3,6 +3,7 @@ package io.keyflow.worker.task.index;
 import io.keyflow.api.graph.IndexNode;
 import io.keyflow.operators.index.StageIndexes;
 import io.keyflow.protocol.assignment.KeyGroupSets;
+import io.keyflow.protocol.control.WaitCondition;
 import io.keyflow.protocol.manifest.IndexFill;
 import io.keyflow.protocol.manifest.StageWatermark;
 import io.keyflow.routing.KeyGroups;
@@ -11,6 +12,7 @@ import io.keyflow.worker.shuffle.Progress;
 import java.util.BitSet;
 import java.util.List;
 import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The index work of one keyed task in one epoch.
@@ -48,7 +50,8 @@ public final class IndexDriver {
         indexes.getDefinitionIds().stream().map(id -> findFilledKeyGroups(clocks, id)).toList();
     isPrimary = indexes.getServedIndex() == null && !restoredKeyGroups.isEmpty();
     if (isPrimary) {
-      startFill();
+      indexes.startEpoch(keyGroups, restoredKeyGroups);
+      updateUnfilledIndexes();
     } else if (indexes.getServedIndex() != null) {
       indexes.setReadable(!restoredKeyGroups.getFirst().isEmpty());
     }
@@ -70,15 +73,26 @@ public final class IndexDriver {
       return false;
     }
     boolean hasMoreWork = runSlice(indexes::runFillStep);
-    if (indexes.getUnfilledKeyGroups().isEmpty()) {
-      unfilledIndexes = 0;
-    }
+    updateUnfilledIndexes();
     return hasMoreWork;
   }
 
   /** Returns the {@link Progress#unfilledIndexes} that the task forwards. */
   public int getUnfilledIndexes() {
     return unfilledIndexes;
+  }
+
+  /** Returns null unless a failing function has stopped a fill. */
+  public @Nullable WaitCondition findWaitCondition() {
+    return indexes
+        .findFillFailure()
+        .map(
+            message ->
+                WaitCondition.newBuilder()
+                    .setKind(WaitCondition.Kind.KIND_INDEX_FAILING)
+                    .setMessage(message)
+                    .build())
+        .orElse(null);
   }
 
   public void applyProgress(Progress progress) {
@@ -95,7 +109,7 @@ public final class IndexDriver {
       var filled = new BitSet();
       if (isPrimary) {
         filled.or(keyGroups);
-        filled.andNot(indexes.getUnfilledKeyGroups());
+        filled.andNot(indexes.getUnfilledKeyGroups(ordinal));
         filled.or(restoredKeyGroups.get(ordinal));
       } else if (indexes.isReadable()) {
         filled.set(0, KeyGroups.COUNT);
@@ -116,15 +130,11 @@ public final class IndexDriver {
     return filled;
   }
 
-  private void startFill() {
-    var unfilledKeyGroups = new BitSet();
+  private void updateUnfilledIndexes() {
+    unfilledIndexes = 0;
     for (int ordinal = 0; ordinal < restoredKeyGroups.size(); ordinal++) {
-      var unfilled = (BitSet) keyGroups.clone();
-      unfilled.andNot(restoredKeyGroups.get(ordinal));
-      unfilledKeyGroups.or(unfilled);
-      unfilledIndexes |= unfilled.isEmpty() ? 0 : 1 << ordinal;
+      unfilledIndexes |= indexes.getUnfilledKeyGroups(ordinal).isEmpty() ? 0 : 1 << ordinal;
     }
-    indexes.startEpoch(keyGroups, unfilledKeyGroups);
   }
 
   private boolean runSlice(BooleanSupplier step) {

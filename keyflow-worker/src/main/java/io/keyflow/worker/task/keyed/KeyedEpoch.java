@@ -123,6 +123,7 @@ final class KeyedEpoch<O> {
     }
     timerWaits = new TimerWaits(definition.stage().name(), definition.maxTimerDelay());
     statistics.setTimerWaits(timerWaits);
+    statistics.setIndexWait(null);
     segmentDriver.startEpoch(epoch.offloadPolicy());
     this.memoryAccount = epoch.memoryQuota().openAccount(statistics.getStateStatistics());
 
@@ -166,6 +167,7 @@ final class KeyedEpoch<O> {
         && !epoch.offloadPolicy().isInputTooFast()
         && !output.getPauseRequest().includesRequest(PauseRequest.SOURCES)) {
       hasMoreWork |= indexDriver.runFillSlice();
+      statistics.setIndexWait(indexDriver.findWaitCondition());
     }
     isProgressPending |= indexDriver.getUnfilledIndexes() != unfilledIndexes;
     return hasMoreWork;

@@ -63,6 +63,7 @@ public final class KeyedTaskStatistics {
   private volatile ColdStatistics coldStatistics = ColdStatistics.EMPTY;
   private volatile @Nullable List<SegmentUsage> segments;
   private volatile @Nullable WaitCondition loadWait;
+  private volatile @Nullable WaitCondition indexWait;
   private volatile long barrierLagMillis = Long.MAX_VALUE;
 
   /** Returns the {@link Progress#readUpToNanos} that the task's state reflects. */
@@ -156,6 +157,7 @@ public final class KeyedTaskStatistics {
   void resetReadUpTo() {
     timerWaits = null;
     loadWait = null;
+    indexWait = null;
     segments = null;
     barrierLagMillis = Long.MAX_VALUE;
     isReadUpToFrozen = false;
@@ -165,7 +167,12 @@ public final class KeyedTaskStatistics {
 
   public Optional<WaitCondition> getWaitCondition() {
     return Optional.ofNullable(loadWait)
-        .or(() -> Optional.ofNullable(timerWaits).flatMap(TimerWaits::getWaitCondition));
+        .or(() -> Optional.ofNullable(timerWaits).flatMap(TimerWaits::getWaitCondition))
+        .or(() -> Optional.ofNullable(indexWait));
+  }
+
+  void setIndexWait(@Nullable WaitCondition condition) {
+    indexWait = condition;
   }
 
   void setLoadWait(@Nullable WaitCondition condition) {
