@@ -87,7 +87,7 @@ Of ten cuts, one hit a drained machine. Again no promise was violated, all parce
 
 The median of 0.62 s is 2.4 times the limit. A query took 2.8 ms typically and 36 ms at the slowest 1%, and a scan 80 and 508 ms.
 
-- **Drains start at once.** Four machines at 59-72% were out 3-8 s after they were found, and a fifth after 12 s, behind another's drain. Outside the recoveries, no burst had over 1,900 late queries; run 1 had six larger ones.
+- **Drains start at once.** Four times, a machine at 59-70% was out 3-8 s after it was found. A loss delayed two more drains to 11 and 12 s. Outside the recoveries, no burst had over 1,900 late queries; run 1 had three larger ones, of up to 5,900.
 - **The log no longer starves.** 432 checkpoints completed and 3 were aborted. The longest gaps were 10.6 s in the preload and 6.8 s after it, against 221 s in the first fleet run.
 - The busy partition failed to start again, from an error in the run's own script, and remains unmeasured.
 
