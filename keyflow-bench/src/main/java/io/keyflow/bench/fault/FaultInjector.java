@@ -136,7 +136,8 @@ public final class FaultInjector {
                 .getNode(node)
                 .findProcess()
                 .ifPresent(ProcessHandle::destroyForcibly));
-    nodes.forEach(cluster::restartNode);
+    // The election takes longer than a worker's start.
+    nodes.reversed().forEach(cluster::restartNode);
     affectedNodes.addAll(nodes);
   }
 

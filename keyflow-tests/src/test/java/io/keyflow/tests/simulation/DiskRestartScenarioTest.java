@@ -30,11 +30,15 @@ class DiskRestartScenarioTest extends SimulationScenario {
   /** The names of the workers that have read blocks from the store since the restart. */
   private final Set<String> storeReaders = new TreeSet<>();
 
+  /** Lets the workers preload their snapshots. */
+  private Duration coordinatorDelay = Duration.ofSeconds(2);
+
   /** With 20 workers, five send their parts of each entry to a writer. */
   @ParameterizedTest
   @CsvSource({"3, true", "3, false", "20, true"})
   void readsNoBlockFromTheStore(int workerCount, boolean hasLog) {
     startCluster(workerCount, 1, configureLog(hasLog, Map.of()));
+    coordinatorDelay = Duration.ZERO;
     runUntilSwept();
 
     restartAllNodes(workerCount);
@@ -42,6 +46,39 @@ class DiskRestartScenarioTest extends SimulationScenario {
     assertThat(storeReaders).isEmpty();
     assertThat(cluster.getDisk(0).getReadByteCount()).isGreaterThan(1000);
     driver.verifyFinalState();
+  }
+
+  /** After 7 s, another snapshot has completed, of which the disks have no manifest yet. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 7})
+  void loadsTheSnapshotOnTheDiskBeforeThereIsALeader(int delaySeconds) {
+    startAndSweep();
+    runForSeconds(delaySeconds);
+    SimulatedDisk disk = cluster.getDisk(0);
+    long electionNanos = events.getNowNanos() + coordinatorDelay.toNanos();
+    List<String> earlyReads = new ArrayList<>();
+    List<String> lateReads = new ArrayList<>();
+    disk.setReadListener(
+        name -> (events.getNowNanos() < electionNanos ? earlyReads : lateReads).add(name));
+
+    restartAllNodes(WORKER_COUNT);
+
+    assertThat(earlyReads).anyMatch(name -> name.endsWith(".data"));
+    assertThat(lateReads).isNotEmpty().doesNotContainAnyElementsOf(earlyReads);
+    assertThat(storeReaders).isEmpty();
+    driver.verifyFinalState();
+  }
+
+  @Test
+  void discardsPreloadedKeyGroupsThatLaterBasesHaveReplaced() {
+    startAndSweep();
+    SimulatedDisk.Image oldImage = cluster.getDisk(1).takeImage();
+    IntStream.range(0, 3).forEach(_ -> runUntilSwept());
+    cluster.getDisk(1).restoreImage(oldImage);
+
+    restartAllNodes(WORKER_COUNT);
+
+    assertOnlyWorkerOneReadsTheStore();
   }
 
   @Test
@@ -161,7 +198,7 @@ class DiskRestartScenarioTest extends SimulationScenario {
 
   /** A copy's trailer and index are read before its blocks. */
   @ParameterizedTest
-  @CsvSource({"cached-key-groups, 1", ".data, 1", ".data, 3"})
+  @CsvSource({"checkpoint-contents, 1", ".data, 1", ".data, 3"})
   void continuesFromTheStoreIfTheDiskStalls(String fileSuffix, int readNumber) {
     startAndSweep();
     SimulatedDisk disk = cluster.getDisk(1);
@@ -254,9 +291,12 @@ class DiskRestartScenarioTest extends SimulationScenario {
             servingNanos.add(events.getNowNanos());
           }
         });
-    cluster
-        .getCoordinators()
-        .forEach(coordinator -> cluster.startCoordinator(coordinator.getProcess().getHost()));
+    events.schedule(
+        coordinatorDelay,
+        () ->
+            cluster
+                .getCoordinators()
+                .forEach(node -> cluster.startCoordinator(node.getProcess().getHost())));
     IntStream.range(0, workerCount).forEach(cluster::startWorker);
     storeReaders.clear();
     for (SimulatedWorker worker : cluster.getWorkers()) {

@@ -4,7 +4,7 @@ import io.keyflow.api.codec.ByteReader;
 import io.keyflow.api.codec.ByteWriter;
 import io.keyflow.checkpoint.FileFraming;
 import io.keyflow.checkpoint.ObjectNames;
-import io.keyflow.protocol.control.CachedKeyGroups;
+import io.keyflow.protocol.control.CacheContents;
 import io.keyflow.runtime.disk.Disk;
 import java.io.IOException;
 import java.nio.file.NoSuchFileException;
@@ -25,12 +25,12 @@ import java.util.function.Predicate;
  * <p>Invariant: no write takes the copies beyond their size limit, or the disk into its reserve.
  */
 final class CacheDirectory {
-  private static final String CONTENTS_NAME = "cached-key-groups";
+  private static final String CONTENTS_NAME = "checkpoint-contents";
 
   /** The magic number is "KFCK" in little-endian order. */
   private static final FileFraming CONTENTS_FRAMING = new FileFraming(0x4B43464B, 1);
 
-  private static final int MAX_CONTENTS_BYTES = 1 << 20;
+  private static final int MAX_CONTENTS_BYTES = 64 << 20;
 
   /** Segments and logs need the last tenth of a disk more than this cache does. */
   private static final int DISK_BYTES_PER_RESERVED_BYTE = 10;
@@ -70,21 +70,21 @@ final class CacheDirectory {
     return usedBytes;
   }
 
-  Optional<CachedKeyGroups> readContents() throws IOException {
+  Optional<CacheContents> readContents() throws IOException {
     try {
       ByteReader payload =
           CONTENTS_FRAMING.openFile(
               CONTENTS_NAME, disk.readRange(CONTENTS_NAME, 0, MAX_CONTENTS_BYTES));
       int start = payload.getPosition();
       return Optional.of(
-          CachedKeyGroups.parseFrom(
+          CacheContents.parseFrom(
               Arrays.copyOfRange(payload.getArray(), start, start + payload.getRemaining())));
     } catch (NoSuchFileException _) {
       return Optional.empty();
     }
   }
 
-  void writeContents(CachedKeyGroups contents) throws IOException {
+  void writeContents(CacheContents contents) throws IOException {
     ByteWriter writer = CONTENTS_FRAMING.startFile();
     writer.writeBytes(contents.toByteArray());
     byte[] bytes = CONTENTS_FRAMING.finishFile(writer);

@@ -5,6 +5,7 @@ import io.keyflow.api.connector.ObjectUpload;
 import io.keyflow.checkpoint.CheckpointReader;
 import io.keyflow.checkpoint.ObjectNames;
 import io.keyflow.protocol.assignment.KeyGroupSets;
+import io.keyflow.protocol.control.CacheContents;
 import io.keyflow.protocol.control.CachedKeyGroups;
 import io.keyflow.protocol.control.ClusterState;
 import io.keyflow.protocol.manifest.CheckpointObject;
@@ -17,6 +18,7 @@ import java.util.BitSet;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 
 /**
@@ -74,8 +76,8 @@ public final class CheckpointCache {
         .register(environment.getMeterRegistry());
   }
 
-  /** Reads what an earlier process has left, and then runs {@code contentsListener}. */
-  public void loadContents(Runnable contentsListener) {
+  /** Reads what an earlier process has left, if anything, and passes it to {@code receiver}. */
+  public void loadContents(Consumer<CacheContents> receiver) {
     queue.submitTask(
         () ->
             directory
@@ -84,8 +86,8 @@ public final class CheckpointCache {
                     stored ->
                         scheduler.execute(
                             () -> {
-                              contents = Optional.of(stored);
-                              contentsListener.run();
+                              contents = Optional.of(stored.getOwned());
+                              receiver.accept(stored);
                             })));
   }
 
@@ -148,6 +150,12 @@ public final class CheckpointCache {
     contents = Optional.of(newContents);
     BitSet keyGroups = sweptKeyGroups;
     long limitBytes = computeLimitBytes();
+    CacheContents stored =
+        CacheContents.newBuilder()
+            .setOwned(newContents)
+            .setSnapshot(snapshot)
+            .setStateBytes(stateBytes.getAsLong())
+            .build();
     queue.submitTask(
         () -> {
           try {
@@ -157,7 +165,7 @@ public final class CheckpointCache {
                     ObjectNames.parseCheckpointId(clusterId, name).orElse(0)
                         > snapshot.getCheckpointId(),
                 limitBytes);
-            directory.writeContents(newContents);
+            directory.writeContents(stored);
           } finally {
             scheduler.execute(() -> isSweeping = false);
           }

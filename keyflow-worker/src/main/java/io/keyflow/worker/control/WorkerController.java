@@ -3,9 +3,11 @@ package io.keyflow.worker.control;
 import io.keyflow.api.connector.CheckpointStore;
 import io.keyflow.checkpoint.SegmentDirectory;
 import io.keyflow.protocol.ProtocolVersions;
+import io.keyflow.protocol.assignment.KeyGroupSets;
 import io.keyflow.protocol.control.AttemptFailure;
 import io.keyflow.protocol.control.AttemptPlan;
 import io.keyflow.protocol.control.BackupPlan;
+import io.keyflow.protocol.control.CacheContents;
 import io.keyflow.protocol.control.ClusterState;
 import io.keyflow.protocol.control.CoordinatorMessage;
 import io.keyflow.protocol.control.DrainState;
@@ -58,6 +60,9 @@ public final class WorkerController {
   /** A sample is work for every task, so none is taken during a recovery from backups. */
   private static final long STATISTICS_DELAY_AFTER_PLAN_NANOS = 300_000_000;
 
+  /** A running cluster's leader usually answers within this time, and a preload is then wasted. */
+  private static final Duration PRELOAD_DELAY = Duration.ofMillis(200);
+
   private final ControlSettings settings;
   private final Clock clock;
   private final Scheduler scheduler;
@@ -71,6 +76,7 @@ public final class WorkerController {
   private final CheckpointStore store;
   private final WorkerMetrics metrics;
   private final CheckpointCache cache;
+  private final KeyGroupLoader loader;
   private final AttemptRunner attempts;
   private final OwnershipController ownership;
   private final CheckpointParticipant checkpoints;
@@ -133,7 +139,7 @@ public final class WorkerController {
 
     metrics = new WorkerMetrics(environment, dataflow, serving);
     cache = new CheckpointCache(environment, scheduler, store, metrics::getStateBytes);
-    var loader =
+    loader =
         new KeyGroupLoader(environment, scheduler, store, dataflow, settings.restoreParallelism());
 
     Function<Boolean, SnapshotUploader> uploaders =
@@ -196,7 +202,7 @@ public final class WorkerController {
                 clock.getElapsedNanos(), settings.lease().renewalInterval()));
     scheduler.execute(
         () -> {
-          cache.loadContents(reports::requestReport);
+          cache.loadContents(this::applyCacheContents);
           link.openConnections();
           schedulePoll();
         });
@@ -262,6 +268,7 @@ public final class WorkerController {
     switch (message.getBodyCase()) {
       case LEADER_ANNOUNCEMENT -> {
         checkpoints.onLeaderAnnounced();
+        loader.recordLeaderContact();
         isBackupPlanReported = true;
         reports.sendReport();
       }
@@ -283,7 +290,10 @@ public final class WorkerController {
               response ->
                   link.sendToLeader(
                       WorkerMessage.newBuilder().setHeldEventsResponse(response).build()));
-      case HANDOFF_PLAN -> ownership.startHandoff(message.getHandoffPlan());
+      case HANDOFF_PLAN -> {
+        loader.discardPreload();
+        ownership.startHandoff(message.getHandoffPlan());
+      }
       case OWNERSHIP_UPDATE -> ownership.applyOwnership(message.getOwnershipUpdate());
       case STORE_PROOF -> storeProof.applyCommand(message.getStoreProof());
       case PROBING_LOAD -> machineProbation.applyLoad(message.getProbingLoad());
@@ -299,6 +309,19 @@ public final class WorkerController {
           HEARTBEAT_RECEIPT,
           BODY_NOT_SET -> {}
     }
+  }
+
+  private void applyCacheContents(CacheContents contents) {
+    reports.sendChanges(); // Also samples the capacity.
+    scheduler.schedule(
+        PRELOAD_DELAY,
+        () -> {
+          long capacityBytes = metrics.getStateCapacityBytes();
+          if (!isStopped && (capacityBytes == 0 || contents.getStateBytes() <= capacityBytes)) {
+            loader.preloadSnapshot(
+                contents.getSnapshot(), KeyGroupSets.decode(contents.getOwned().getKeyGroups()));
+          }
+        });
   }
 
   private void startAttempt(AttemptPlan plan) {

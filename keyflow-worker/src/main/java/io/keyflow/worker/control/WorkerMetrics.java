@@ -164,6 +164,11 @@ final class WorkerMetrics {
     heartbeatDueNanos = nowNanos + interval.toNanos();
   }
 
+  /** Returns 0 if there is no limit. */
+  long getStateCapacityBytes() {
+    return sample.getStateCapacityBytes();
+  }
+
   long getStateBytes() {
     return sample.getStateBytes();
   }

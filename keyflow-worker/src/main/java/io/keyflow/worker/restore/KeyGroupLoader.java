@@ -7,7 +7,7 @@ import io.keyflow.protocol.control.CheckpointReference;
 import io.keyflow.protocol.control.WaitCondition;
 import io.keyflow.protocol.id.AttemptId;
 import io.keyflow.protocol.id.CheckpointId;
-import io.keyflow.routing.KeyGroups;
+import io.keyflow.protocol.manifest.Manifest;
 import io.keyflow.runtime.Backoff;
 import io.keyflow.runtime.NodeEnvironment;
 import io.keyflow.runtime.Scheduler;
@@ -41,8 +41,8 @@ public final class KeyGroupLoader {
   private static final Logger LOG = LoggerFactory.getLogger(KeyGroupLoader.class);
   private static final int READS_PER_BATCH = 8;
 
-  /** One thread applies a batch, and each batch costs a request for each object of its chains. */
-  private static final long BATCH_BYTES = 64 << 20;
+  /** A leader that has not started an attempt with this worker by then may never do so. */
+  private static final Duration PRELOAD_TIMEOUT = Duration.ofSeconds(10);
 
   private static final Backoff RETRY_BACKOFF =
       new Backoff(Duration.ofMillis(20), Duration.ofSeconds(1));
@@ -61,6 +61,8 @@ public final class KeyGroupLoader {
   private CheckpointReference checkpoint = CheckpointReference.getDefaultInstance();
   private @Nullable CheckpointReader reader;
   private CacheReader cache;
+  private @Nullable Preload preload;
+  private boolean hasHeardLeader;
   private long diskBytes;
   private long storeBytes;
   private boolean isOpeningCheckpoint;
@@ -86,7 +88,7 @@ public final class KeyGroupLoader {
     this.store = store;
     this.dataflow = dataflow;
     job = dataflow.getJob();
-    stages = createStageLoads(job);
+    stages = StageLoad.createForStages(job);
     this.parallelism = parallelism;
     cache = new CacheReader(environment.getDisk(), scheduler);
     readQueue =
@@ -98,6 +100,43 @@ public final class KeyGroupLoader {
     statusListener = listener;
   }
 
+  /** Starts a {@link Preload} of {@code keyGroups}, unless this worker has heard a leader. */
+  public void preloadSnapshot(Manifest snapshot, BitSet keyGroups) {
+    if (!hasHeardLeader) {
+      preload =
+          new Preload(
+              environment,
+              scheduler,
+              job,
+              new CheckpointReader(store, snapshot),
+              cache,
+              this::advanceLoading);
+      preload.startLoading(keyGroups, parallelism);
+    }
+  }
+
+  /** Limits the time for which a standby keeps what it has preloaded. */
+  public void recordLeaderContact() {
+    if (!hasHeardLeader && preload != null) {
+      scheduler.schedule(
+          PRELOAD_TIMEOUT,
+          () -> {
+            if (collectNeededKeyGroups().isEmpty()) {
+              discardPreload();
+            }
+          });
+    }
+    hasHeardLeader = true;
+  }
+
+  /** Frees what has been preloaded, because the worker gets its state in another way. */
+  public void discardPreload() {
+    if (preload != null) {
+      preload.discardKeyGroups();
+      preload = null;
+    }
+  }
+
   /** Starts to load the key groups that the attempt is certain to need, during the rollback. */
   public void startAttempt(
       AttemptId newAttempt,
@@ -105,6 +144,9 @@ public final class KeyGroupLoader {
       BitSet ownedKeyGroups,
       int memberCount) {
     attempt = newAttempt;
+    if (preload != null && !ownedKeyGroups.isEmpty()) {
+      preload.stopLoading();
+    }
     BitSet heldByTasks = owned;
     heldByTasks.andNot(expected);
     stages.forEach(stage -> heldByTasks.andNot(stage.required));
@@ -150,6 +192,7 @@ public final class KeyGroupLoader {
 
   /** Frees everything that is loaded and starts no further read. */
   public void cancelLoading() {
+    discardPreload();
     startAttempt(attempt, checkpoint, new BitSet(), 1);
   }
 
@@ -179,15 +222,11 @@ public final class KeyGroupLoader {
     return needed;
   }
 
-  private static List<StageLoad> createStageLoads(JobStages job) {
-    return job.getCode().graph().stages().stream().map(_ -> new StageLoad()).toList();
-  }
-
   private void selectJob(JobStages selected) {
     if (!selected.equals(job)) {
       stages.forEach(stage -> freeKeyGroups(stage.takeAll()));
       job = selected;
-      stages = createStageLoads(selected);
+      stages = StageLoad.createForStages(selected);
     }
   }
 
@@ -241,13 +280,15 @@ public final class KeyGroupLoader {
     } else if (!isRetryScheduled) {
       if (reader == null || !reader.coversKeyGroups(collectNeededKeyGroups())) {
         openCheckpoint();
-      } else if (!isAwaitingBackups) {
+      } else if (!isAwaitingBackups && (preload == null || preload.isIdle())) {
         startBatches(reader);
       }
     }
   }
 
   private void finishRestore() {
+    diskBytes += preload == null ? 0 : preload.getReadBytes();
+    discardPreload();
     if (diskBytes + storeBytes > 0) {
       environment
           .getEventLog()
@@ -313,11 +354,7 @@ public final class KeyGroupLoader {
   private void startStageBatches(CheckpointReader source, int stageIndex, BitSet candidates) {
     JobStages loadedJob = job;
     StageLoad stage = stages.get(stageIndex);
-    int batchSize =
-        Math.clamp(
-            BATCH_BYTES * KeyGroups.COUNT / Math.max(1, source.getManifest().getStateBytes()),
-            1,
-            KeyGroups.COUNT);
+    int batchSize = LoadBatch.computeBatchSize(source);
     while (runningBatchCount < parallelism) {
       BitSet keyGroups = stage.startBatch(candidates, batchSize);
       if (keyGroups.isEmpty()) {
@@ -335,6 +372,9 @@ public final class KeyGroupLoader {
               job.getSchema(stageIndex),
               keyGroups,
               read -> readQueue.submitRead(read, isNeeded));
+      if (preload != null) {
+        preload.transferKeyGroups(job, stageIndex, keyGroups, batch);
+      }
       CompletableFuture<List<DetachedKeyGroup>> result =
           cache.superviseLoad(
               batch.loadKeyGroups(

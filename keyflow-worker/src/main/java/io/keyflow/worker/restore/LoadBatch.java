@@ -7,6 +7,7 @@ import io.keyflow.api.evolution.StageSchema;
 import io.keyflow.checkpoint.CheckpointObjectReader;
 import io.keyflow.checkpoint.CheckpointReader;
 import io.keyflow.checkpoint.CheckpointReader.ChainLink;
+import io.keyflow.routing.KeyGroups;
 import io.keyflow.state.DetachedKeyGroup;
 import io.keyflow.worker.cache.CacheReader;
 import java.util.ArrayList;
@@ -19,6 +20,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Function;
 import java.util.function.IntFunction;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Reads some key groups of one stage from one checkpoint.
@@ -31,6 +33,9 @@ import java.util.function.IntFunction;
 final class LoadBatch {
   private static final long MAX_PREFETCHED_BYTES = 8 << 20;
 
+  /** One thread applies a batch, and each batch costs a request for each object of its chains. */
+  private static final long BATCH_BYTES = 64 << 20;
+
   private final CheckpointReader reader;
   private final CacheReader cache;
   private final StageSchema stage;
@@ -38,6 +43,9 @@ final class LoadBatch {
   private final Function<ReadQueue.Read, CompletableFuture<?>> readQueue;
   private final Map<Integer, DetachedKeyGroup> states = new TreeMap<>();
   private final List<ObjectRead> reads = new ArrayList<>();
+
+  /** The checkpoint at which {@link #states} start, if they do not start empty. */
+  private @Nullable CheckpointReader preloaded;
 
   LoadBatch(
       CheckpointReader reader,
@@ -50,6 +58,20 @@ final class LoadBatch {
     this.cache = cache;
     this.stage = stage;
     this.keyGroups = keyGroups;
+  }
+
+  /** Returns the number of key groups for a batch of {@code checkpoint}. */
+  static int computeBatchSize(CheckpointReader checkpoint) {
+    return Math.clamp(
+        BATCH_BYTES * KeyGroups.COUNT / Math.max(1, checkpoint.getManifest().getStateBytes()),
+        1,
+        KeyGroups.COUNT);
+  }
+
+  /** Takes ownership of {@code loaded}, which may be of any checkpoint {@code source}. */
+  void continueKeyGroups(CheckpointReader source, List<DetachedKeyGroup> loaded) {
+    preloaded = source;
+    loaded.forEach(state -> states.put(state.getKeyGroup(), state));
   }
 
   /** Completes with all key groups of the batch, or frees all of them and fails. */
@@ -78,7 +100,20 @@ final class LoadBatch {
   }
 
   private List<ChainLink> resolveChains() {
-    return isStageStored() ? reader.resolveChains(stage.name(), keyGroups) : List.of();
+    List<ChainLink> links = resolveChains(reader, keyGroups);
+    if (preloaded != null) {
+      var loaded = new BitSet();
+      states.keySet().forEach(loaded::set);
+      BitSet diverged = ChainPrefixes.removePrefixes(links, resolveChains(preloaded, loaded));
+      diverged.stream().forEach(keyGroup -> requireNonNull(states.remove(keyGroup)).close());
+    }
+    return links.stream().filter(link -> !link.keyGroups().isEmpty()).toList();
+  }
+
+  private List<ChainLink> resolveChains(CheckpointReader source, BitSet selected) {
+    return !selected.isEmpty() && isStageStored(source)
+        ? source.resolveChains(stage.name(), selected)
+        : List.of();
   }
 
   private CompletableFuture<?> planReads(List<ChainLink> links, Executor executor) {
@@ -108,9 +143,9 @@ final class LoadBatch {
   }
 
   /** A stage that a later job has added is empty, also if a dropped one had its name. */
-  private boolean isStageStored() {
+  private boolean isStageStored(CheckpointReader source) {
     Optional<StageSchema> stored =
-        JobSchema.fromBytes(reader.getManifest().getJob().getSchema().toByteArray())
+        JobSchema.fromBytes(source.getManifest().getJob().getSchema().toByteArray())
             .findStage(stage.name())
             .filter(stage::isSameStage);
     if (stored.isPresent() && !stage.continues(stored.get())) {
@@ -161,7 +196,7 @@ final class LoadBatch {
   }
 
   private void createKeyGroups(IntFunction<DetachedKeyGroup> factory) {
-    keyGroups.stream().forEach(keyGroup -> states.put(keyGroup, factory.apply(keyGroup)));
+    keyGroups.stream().forEach(keyGroup -> states.computeIfAbsent(keyGroup, factory::apply));
   }
 
   private void applyBlocks(ObjectRead read) {

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.keyflow.checkpoint.CheckpointObjectWriter;
 import io.keyflow.state.DetachedKeyGroup;
+import io.keyflow.worker.dataflow.JobStages;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
@@ -24,6 +25,10 @@ final class StageLoad {
   private final BitSet loading = new BitSet();
   private final BitSet loaded = new BitSet();
   private final Map<Integer, DetachedKeyGroup> held = new HashMap<>();
+
+  static List<StageLoad> createForStages(JobStages job) {
+    return job.getCode().graph().stages().stream().map(_ -> new StageLoad()).toList();
+  }
 
   boolean isLoaded(BitSet keyGroups) {
     var missing = (BitSet) keyGroups.clone();
@@ -73,6 +78,13 @@ final class StageLoad {
 
   List<DetachedKeyGroup> takeAll() {
     return takeKeyGroups((BitSet) loaded.clone());
+  }
+
+  /** Removes and returns those of {@code keyGroups} that are loaded. */
+  List<DetachedKeyGroup> takeLoaded(BitSet keyGroups) {
+    var selected = (BitSet) keyGroups.clone();
+    selected.and(loaded);
+    return takeKeyGroups(selected);
   }
 
   /** Removes and returns the required key groups that are loaded. */
