@@ -13,7 +13,7 @@ so it can be dropped at any time. The second replaces the keys that are still un
 Nothing else then needs to know about cold data. A barrier, a log entry, a seed, a handoff and a restore carry stubs, and never wait for a segment.
 A disk holds only copies of immutable objects, so each of its faults has the same remedy: read the store. A load logs the key's whole contents, so backups apply deltas without I/O.
 
-The costs are that nothing is offloaded while the store is down, that a segment holds one key group and so is often small, and that an append to a cold list reads the list.
+The costs are that nothing is offloaded while the store is down, and that a segment holds one key group and so is often small. [cold-keys](cold-keys.md) has the stubs, the records and long lists.
 
 ## Alternatives
 

@@ -48,6 +48,8 @@ public final class StageOperator<O> implements KeyedOperator {
   /** A periodic timer whose call takes longer than its period is always due. */
   private static final int MAX_PROCESSING_TIMERS_PER_RECORD = 64;
 
+  private static final int MAX_REQUESTED_CHUNK_COUNT = 32;
+
   private final StageNode<O> stage;
   private final StateSlots slots;
   private final InputMatcher inputs;
@@ -166,6 +168,11 @@ public final class StageOperator<O> implements KeyedOperator {
     return !requestLoad(findColdKey(key.keyGroup(), bytes, 0, bytes.length));
   }
 
+  /** Returns whether the open transaction has lacked a record, and then requests its load. */
+  public boolean requestMissingState() {
+    return requestLoad(caller.getTransaction().getColdAddress());
+  }
+
   private @Nullable ColdAddress findColdKey(int keyGroup, byte[] array, int offset, int length) {
     return store
         .getColdKeys()
@@ -176,6 +183,7 @@ public final class StageOperator<O> implements KeyedOperator {
   private boolean requestLoad(@Nullable ColdAddress address) {
     if (address != null) {
       coldKeyListener.accept(address);
+      store.getColdKeys().listAwaitedChunks(MAX_REQUESTED_CHUNK_COUNT).forEach(coldKeyListener);
     }
     return address != null;
   }
@@ -459,7 +467,7 @@ public final class StageOperator<O> implements KeyedOperator {
       heldKeys.appendItem(getCurrentKey(), heldKeys.copyEvent(batch, start));
       return true;
     }
-    if (requestLoad(caller.getTransaction().getColdAddress())) {
+    if (requestMissingState()) {
       return false;
     }
     currentRecordStart = start;
@@ -467,6 +475,9 @@ public final class StageOperator<O> implements KeyedOperator {
         caller.processEvent(
             RecordLayout.getInputIndex(batch, start), batch, keyOffset + keyLength, payloadLength);
     if (failure != null) {
+      if (requestMissingState()) {
+        return false;
+      }
       holdCurrentKey(heldKeys.copyEvent(batch, start), failure);
     }
     return true;
@@ -552,7 +563,7 @@ public final class StageOperator<O> implements KeyedOperator {
       heldKeys.appendItem(getCurrentKey(), new HeldItem.Timer(domain, timestamp));
       return true;
     }
-    if (requestLoad(caller.getTransaction().getColdAddress())) {
+    if (requestMissingState()) {
       return false;
     }
     isEventTimeTimer = domain == TimeDomain.EVENT_TIME;
@@ -562,6 +573,9 @@ public final class StageOperator<O> implements KeyedOperator {
         caller.fireTimer(domain, timestamp, Math.max(jobTimeMillis, store.getSourceTime()));
     isInTimer = false;
     if (failure != null) {
+      if (requestMissingState()) {
+        return false;
+      }
       holdCurrentKey(new HeldItem.Timer(domain, timestamp), failure);
     }
     return true;

@@ -120,8 +120,9 @@ public final class ColdStateBenchmark {
             int keyGroup = OperatorDriver.getKeyGroup(key, 0, key.length) % keyGroupCount;
             while (reader.readView(viewIndex, keyGroup, key, 0, key.length)
                 == ViewReader.Result.COLD) {
-              reader.setColdRecord(readRecord(reader.getColdAddress()));
+              reader.addColdRecord(readRecord(reader.getMissingRecords().addresses().getFirst()));
             }
+            reader.clearColdRecords();
           }
         });
   }

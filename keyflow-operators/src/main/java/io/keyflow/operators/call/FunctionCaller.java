@@ -12,14 +12,16 @@ import io.keyflow.operators.record.OperatorOutput;
 import io.keyflow.operators.record.RecordLayout;
 import io.keyflow.operators.record.RecordMetadata;
 import io.keyflow.state.StateLimitException;
+import io.keyflow.state.store.ColdKeyException;
 import io.keyflow.state.store.KeyTransaction;
 import io.keyflow.state.store.KeyedStore;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Calls a stage's function in the open transaction, and keeps all of the call's state changes,
- * timers and output, or none. It owns every object that the job's code can modify, so a new
- * instance is unaffected by a call that was abandoned or that overflowed the stack.
+ * timers and output, or none. After a failure, {@link KeyTransaction#getColdAddress} tells whether
+ * the call only needs a load and a repetition. It owns every object that the job's code can modify,
+ * so a new instance is unaffected by a call that was abandoned or that overflowed the stack.
  *
  * <p>Thread ownership: the thread of its {@link CallGuard}.
  */
@@ -96,7 +98,7 @@ public final class FunctionCaller<O> {
       failure = e;
     }
     event.clear();
-    return finishCall(guard.endCall(failure));
+    return finishCall(checkMissingState(guard.endCall(failure)));
   }
 
   /** Fires a timer that the transaction deletes. Returns its failure, if any. */
@@ -116,7 +118,7 @@ public final class FunctionCaller<O> {
     } catch (Throwable e) {
       failure = e;
     }
-    failure = guard.endCall(failure);
+    failure = checkMissingState(guard.endCall(failure));
     return finishCall(failure == null ? timerLoops.checkCall(context, domain, timestamp) : failure);
   }
 
@@ -133,7 +135,7 @@ public final class FunctionCaller<O> {
     } catch (Throwable e) {
       failure = e;
     }
-    failure = guard.endCall(failure);
+    failure = checkMissingState(guard.endCall(failure));
     if (failure == null) {
       try {
         transaction.commitHiddenWrites();
@@ -179,6 +181,13 @@ public final class FunctionCaller<O> {
             (ordinal, update) ->
                 output.emitIndexUpdate(stage.getIndexEdgePosition(ordinal), update, noOrigin));
     output.commitOutput();
+  }
+
+  /** A call that has lacked the cold part of a list has no effect, whatever it has caught (K14). */
+  private @Nullable Throwable checkMissingState(@Nullable Throwable thrown) {
+    return !needsReplacementAfter(thrown) && transaction.awaitMissingState()
+        ? new ColdKeyException(transaction.getKey())
+        : thrown;
   }
 
   private @Nullable Throwable finishCall(@Nullable Throwable thrown) {

@@ -15,6 +15,7 @@ import io.keyflow.operators.record.RecordMetadata;
 import io.keyflow.operators.record.RecordOrigin;
 import io.keyflow.operators.record.RejectedEvent;
 import io.keyflow.operators.record.ResubmittedOffsets;
+import io.keyflow.state.store.ColdKeyException;
 import io.keyflow.state.store.GroupedKey;
 import io.keyflow.state.store.KeyedStore;
 import java.util.ArrayList;
@@ -38,6 +39,9 @@ import org.jspecify.annotations.Nullable;
  * <p>Thread ownership: the keyed task.
  */
 public final class HeldKeys<O> implements HeldEvents {
+  /** How often a key whose item waits for the cold part of a list is served. */
+  private static final long LOAD_POLL_INTERVAL_NANOS = 2_000_000;
+
   private static final int MAX_ABANDONED_ITEM_COUNT = 16;
 
   /** A held item whose call is in progress. */
@@ -183,9 +187,18 @@ public final class HeldKeys<O> implements HeldEvents {
       writeRejection(key, header, item);
       return resolveItem(key, header, item);
     }
-    Call started = new Call(key, header, item);
-    call = started;
-    return finishCall(started, callFunction(started, clocks));
+    if (operator.tryLoadKey(key)) {
+      Call started = new Call(key, header, item);
+      call = started;
+      Throwable failure = callFunction(started, clocks);
+      if (!(failure instanceof ColdKeyException) || !operator.requestMissingState()) {
+        return finishCall(started, failure);
+      }
+      call = null;
+      operator.resetCaller(null);
+    }
+    schedule.scheduleRetry(key, nowNanos, LOAD_POLL_INTERVAL_NANOS);
+    return Outcome.PROGRESS;
   }
 
   @Override

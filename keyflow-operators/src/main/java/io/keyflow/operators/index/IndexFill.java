@@ -95,6 +95,9 @@ final class IndexFill {
       cursor.removeKey();
       return true;
     }
+    if (operator.requestMissingState()) {
+      return false;
+    }
     String key = caller.getTransaction().getKey();
     operator.resetCaller(failure);
     recordFailure(key, failure);

@@ -3,8 +3,8 @@ package io.keyflow.operators.table;
 import io.keyflow.api.ReferenceTable;
 import io.keyflow.operators.view.ViewReader;
 import io.keyflow.state.UnsavedChange;
-import io.keyflow.state.cold.ColdAddress;
 import io.keyflow.state.cold.ColdRecord;
+import io.keyflow.state.cold.MissingRecords;
 import io.keyflow.state.table.ReadPrefetcher;
 import java.util.Map;
 import java.util.function.BooleanSupplier;
@@ -116,13 +116,18 @@ public record TableViewReader(
   }
 
   @Override
-  public ColdAddress getColdAddress() {
-    return delegate.getColdAddress();
+  public MissingRecords getMissingRecords() {
+    return delegate.getMissingRecords();
   }
 
   @Override
-  public void setColdRecord(@Nullable ColdRecord record) {
-    delegate.setColdRecord(record);
+  public void addColdRecord(ColdRecord record) {
+    delegate.addColdRecord(record);
+  }
+
+  @Override
+  public void clearColdRecords() {
+    delegate.clearColdRecords();
   }
 
   @Override

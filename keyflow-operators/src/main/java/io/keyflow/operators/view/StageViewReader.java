@@ -25,8 +25,8 @@ import io.keyflow.operators.call.StateSlots;
 import io.keyflow.operators.held.HeldKey;
 import io.keyflow.operators.index.StageIndexes;
 import io.keyflow.state.UnsavedChange;
-import io.keyflow.state.cold.ColdAddress;
 import io.keyflow.state.cold.ColdRecord;
+import io.keyflow.state.cold.MissingRecords;
 import io.keyflow.state.store.KeyReader;
 import io.keyflow.state.table.ReadPrefetcher;
 import io.keyflow.state.table.StoredRange;
@@ -159,13 +159,18 @@ public final class StageViewReader implements ViewReader, StateReader {
   }
 
   @Override
-  public ColdAddress getColdAddress() {
-    return reader.getColdAddress();
+  public MissingRecords getMissingRecords() {
+    return reader.getMissingRecords();
   }
 
   @Override
-  public void setColdRecord(@Nullable ColdRecord record) {
-    reader.setColdRecord(record);
+  public void addColdRecord(ColdRecord record) {
+    reader.addColdRecord(record);
+  }
+
+  @Override
+  public void clearColdRecords() {
+    reader.clearColdRecords();
   }
 
   @Override

@@ -2,8 +2,8 @@ package io.keyflow.operators.view;
 
 import io.keyflow.api.graph.InvalidParameterException;
 import io.keyflow.state.UnsavedChange;
-import io.keyflow.state.cold.ColdAddress;
 import io.keyflow.state.cold.ColdRecord;
+import io.keyflow.state.cold.MissingRecords;
 import io.keyflow.state.table.ReadPrefetcher;
 import java.util.List;
 import java.util.Map;
@@ -28,7 +28,7 @@ public interface ViewReader {
     UNFILLED,
     /** The state that the view reads, or its JSON, exceeds the size limit. */
     TOO_LARGE,
-    /** The key is on disk. Load {@link #getColdAddress}, and read again with that record. */
+    /** The key is on disk. Load {@link #getMissingRecords}, and read again with them. */
     COLD,
     /**
      * The writer was stalled in the middle of an update, or the key has restored events to apply.
@@ -75,11 +75,13 @@ public interface ViewReader {
   /** Adds a key that is about to be read to {@code prefetcher}. This affects only speed. */
   default void addPrefetchKey(ReadPrefetcher prefetcher, int keyGroup, byte[] key, int keyLength) {}
 
-  /** Returns the address of the record that a read with the result {@code COLD} needs. */
-  ColdAddress getColdAddress();
+  /** Returns the records that a read with the result {@code COLD} has lacked. */
+  MissingRecords getMissingRecords();
 
   /** Lets later reads use {@code record}, if their key's stub still refers to it. */
-  void setColdRecord(@Nullable ColdRecord record);
+  void addColdRecord(ColdRecord record);
+
+  void clearColdRecords();
 
   /** Returns the key's version, which never decreases between two rollbacks. */
   long getVersion();

@@ -69,6 +69,12 @@ public final class ChangeTracker {
     group.putStub(entry, change.getKey(), stub);
   }
 
+  /** Creates a stub for the key of {@code change}, which has no entry and changes no cell. */
+  public void createStub(KeyGroup group, EntryChange change, Stub stub) {
+    trackCreation(group, group.putStub(Memory.NULL, change.getKey(), stub), change);
+    group.addDirtyBytes(STUB_RECORD_BYTES - RECORD_OVERHEAD_BYTES);
+  }
+
   /**
    * Replaces a stub by the root entry that {@code change} fills, and returns that entry. Every cell
    * is dirty with an empty base, so the next delta has the whole key, and later changes before the
@@ -97,15 +103,14 @@ public final class ChangeTracker {
     } else {
       snapshotter.recordDeletion(group, entry);
     }
-    if (change.getKey().getKind() == Entry.ROOT
-        && Entry.getVersion(entry) >= group.getVersionFloor()) {
+    if (Entry.isKey(entry) && Entry.getVersion(entry) >= group.getVersionFloor()) {
       if (undoLog.isRecording()) {
         RecordWriter.writeVersionFloor(undoLog.beginRecord(group), group.getVersionFloor());
         undoLog.endRecord();
       }
       group.setVersionFloor(Entry.getVersion(entry) + 1);
     }
-    if (change.getKey().getKind() == Entry.ROOT) {
+    if (Entry.isKey(entry)) {
       saves.recordRemoval(group);
     }
     group.removeEntry(entry, change.getKey());

@@ -4,7 +4,7 @@ package io.keyflow.state.store;
 public final class ColdKeyException extends IllegalStateException {
   private static final long serialVersionUID = 1;
 
-  ColdKeyException(String key) {
+  public ColdKeyException(String key) {
     super("The key '%s' is cold, and must be loaded before its state is accessed".formatted(key));
   }
 }

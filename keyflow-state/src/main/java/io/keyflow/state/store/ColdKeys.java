@@ -1,7 +1,5 @@
 package io.keyflow.state.store;
 
-import static java.util.Objects.requireNonNull;
-
 import io.keyflow.state.cold.ColdAddress;
 import io.keyflow.state.cold.ColdRecord;
 import io.keyflow.state.cold.ColdStatistics;
@@ -21,10 +19,10 @@ import io.keyflow.state.table.TableSchema;
 import io.keyflow.state.table.TimerScan;
 import java.util.ArrayList;
 import java.util.BitSet;
-import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Map;
+import java.util.function.Supplier;
+import org.agrona.collections.Int2IntHashMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -48,20 +46,33 @@ public final class ColdKeys {
   private final StoreContents contents;
   private final KeyGroupDirectory directory;
   private final ChangeTracker tracker;
+  private final StateLimits limits;
   private final Runnable timerWrites;
+  private final Supplier<KeyTransaction> transaction;
+  private final ListPrefixWriter prefixWriter;
+  private final ListPrefixLoader prefixLoader;
   private final ReadPrefetcher prefetcher = new ReadPrefetcher();
   private final KeyGroupLookup groupLookup;
   private final EntryKey key;
   private final EntryKey childKey;
   private final ColdRecordDecoder decoder;
   private final List<SegmentBuild> builds = new ArrayList<>();
-  private final Map<Integer, Long> pinnedBytesByKeyGroup = new HashMap<>();
+  private final Int2IntHashMap pinnedBytesByKeyGroup = new Int2IntHashMap(0);
   private long lastRescanMillis;
   private boolean hasColdKeys;
 
   /** {@code timerWrites} applies the timer writes that committed transactions have queued. */
   ColdKeys(
-      TableSchema schema, StoreContents contents, ChangeTracker tracker, Runnable timerWrites) {
+      TableSchema schema,
+      StoreContents contents,
+      ChangeTracker tracker,
+      StateLimits limits,
+      Runnable timerWrites,
+      Supplier<KeyTransaction> transaction) {
+    this.limits = limits;
+    this.transaction = transaction;
+    prefixWriter = new ListPrefixWriter(schema, tracker);
+    prefixLoader = new ListPrefixLoader(schema, tracker, prefixWriter);
     this.schema = schema;
     this.contents = contents;
     this.tracker = tracker;
@@ -127,9 +138,14 @@ public final class ColdKeys {
     return List.copyOf(addresses);
   }
 
+  /** Returns the next {@code maxCount} records of each list that a transaction waits to read. */
+  public List<ColdAddress> listAwaitedChunks(int maxCount) {
+    return prefixLoader.listMissingChunks(maxCount);
+  }
+
   /**
-   * Makes the record's key hot. Returns false, and changes nothing, unless the key's stub has the
-   * record's address.
+   * Makes the record's key hot, or keeps the chunk of an awaited list. Returns false, and changes
+   * nothing, unless the key's stub has the record's address.
    *
    * @throws CorruptSegmentException if the record does not fit the stub; nothing changes
    */
@@ -144,6 +160,9 @@ public final class ColdKeys {
       return false;
     }
     decoder.checkRecord(record, key, Entry.getVersion(entry));
+    if (key.isListPart()) {
+      return prefixLoader.addChunk(group, record);
+    }
     EntryChange change = decoder.decodeRoot(record, Entry.getTimestamp(entry));
     group.getLock().beginWrite();
     if (decoder.hasState(record)) {
@@ -168,7 +187,7 @@ public final class ColdKeys {
     int selectedId = NO_KEY_GROUP;
     long maxBytes = 0;
     for (KeyGroup group : directory.listGroups()) {
-      long hotBytes = getHotBytes(group.getId());
+      long hotBytes = getHotBytes(group);
       if (hotBytes > maxBytes && !busyKeyGroups.get(group.getId())) {
         selectedId = group.getId();
         maxBytes = hotBytes;
@@ -183,9 +202,7 @@ public final class ColdKeys {
    */
   public long getHotBytes(int keyGroup) {
     KeyGroup group = directory.findGroup(keyGroup);
-    return group == null
-        ? 0
-        : Math.max(0, group.getHotBytes() - pinnedBytesByKeyGroup.getOrDefault(keyGroup, 0L));
+    return group == null ? 0 : getHotBytes(group);
   }
 
   /**
@@ -206,7 +223,10 @@ public final class ColdKeys {
 
   /** Begins a segment, which is pending until it is installed or discarded. */
   public SegmentBuild beginSegment(SegmentId id, int keyGroup) {
-    var build = new SegmentBuild(id, directory.getGroup(keyGroup), tracker, this);
+    KeyGroup group = directory.getGroup(keyGroup);
+    var candidates =
+        new OffloadCandidates(group, limits, slot -> transaction.get().isListRarelyRead(slot));
+    var build = new SegmentBuild(id, group, candidates, tracker, this);
     builds.add(build);
     return build;
   }
@@ -232,18 +252,17 @@ public final class ColdKeys {
     long segmentBytes = 0;
     long liveBytes = 0;
     for (KeyGroup group : directory.listGroups()) {
-      hotBytes +=
-          pinnedBytesByKeyGroup.isEmpty() ? group.getHotBytes() : getHotBytes(group.getId());
+      hotBytes += getHotBytes(group);
       StubTable stubs = group.getStubs();
       if (stubs != null) {
-        coldKeyCount += stubs.getStubCount();
+        coldKeyCount += stubs.getColdKeyCount();
         stubBytes += stubs.getStubBytes();
         segmentCount += stubs.getSegmentCount();
         segmentBytes += stubs.getSegmentBytes();
         liveBytes += stubs.getLiveBytes();
       }
     }
-    hasColdKeys = coldKeyCount > 0;
+    hasColdKeys = segmentCount > 0;
     return new ColdStatistics(
         coldKeyCount, stubBytes, hotBytes, segmentCount, segmentBytes, liveBytes);
   }
@@ -262,13 +281,53 @@ public final class ColdKeys {
     }
   }
 
+  /** Returns the record of a stub, or else the first chunk that the key waits for, if any. */
+  @Nullable ColdAddress findMissingRecord(KeyGroup group, EntryKey rootKey, long entry) {
+    return Entry.isStub(entry)
+        ? group.findColdAddress(entry)
+        : prefixLoader.findMissingChunk(group, rootKey);
+  }
+
+  void awaitList(KeyGroup group, EntryKey rootKey, int slot) {
+    prefixLoader.awaitList(group, rootKey, slot);
+  }
+
+  boolean isListAwaited(KeyGroup group, EntryKey rootKey) {
+    return prefixLoader.isAwaited(group, rootKey);
+  }
+
+  /** Makes the awaited list of a hot key whole. Returns false if a chunk is missing. */
+  boolean tryJoinList(KeyGroup group, EntryKey rootKey) {
+    if (prefixLoader.findMissingChunk(group, rootKey) != null) {
+      return false;
+    }
+    recordHiddenWrite(group, rootKey);
+    prefixLoader.joinList(group, rootKey);
+    return true;
+  }
+
+  /** See {@link ListPrefixWriter#trimPrefix}. */
+  void trimPrefix(KeyGroup group, EntryKey rootKey, int slot, int maxCount) {
+    prefixLoader.cancelWait(group, rootKey);
+    prefixWriter.trimPrefix(group, rootKey, slot, maxCount);
+  }
+
+  ListPrefixWriter getPrefixWriter() {
+    return prefixWriter;
+  }
+
   void recordPinnedBytes(int keyGroup, long pinnedBytes) {
-    pinnedBytesByKeyGroup.put(keyGroup, pinnedBytes);
+    if (pinnedBytes > 0) {
+      pinnedBytesByKeyGroup.put(keyGroup, Math.clamp(pinnedBytes, 1, Integer.MAX_VALUE));
+    } else {
+      pinnedBytesByKeyGroup.remove(keyGroup);
+    }
   }
 
   void runMaintenance(long nowMillis) {
     if (Math.abs(nowMillis - lastRescanMillis) >= RESCAN_INTERVAL_MILLIS) {
       lastRescanMillis = nowMillis;
+      prefixLoader.cancelIdleWaits();
       pinnedBytesByKeyGroup.clear();
     }
   }
@@ -277,30 +336,37 @@ public final class ColdKeys {
     builds.remove(build);
   }
 
-  void discardBuilds() {
+  void discardPendingWork() {
     List.copyOf(builds).forEach(SegmentBuild::discard);
+    prefixLoader.cancelAllWaits();
     pinnedBytesByKeyGroup.clear();
   }
 
-  void discardBuilds(int keyGroup) {
+  void discardPendingWork(int keyGroup) {
     for (SegmentBuild build : List.copyOf(builds)) {
       if (build.getKeyGroup() == keyGroup) {
         build.discard();
       }
     }
+    prefixLoader.cancelWaits(keyGroup);
     pinnedBytesByKeyGroup.remove(keyGroup);
   }
 
   private @Nullable ColdAddress findColdKey(KeyGroup group, EntryKey rootKey) {
     long entry = group.findEntry(rootKey);
-    if (!Entry.isStub(entry)) {
+    ColdAddress address = findMissingRecord(group, rootKey, entry);
+    if (address == null) {
       return null;
     }
     boolean isRemovedWithoutLoad =
         contents.clock.isExpired(group, Entry.getTimestamp(entry))
             && !schema.getLayout().isExpiryLogged()
             && group.findHeldHeader(rootKey, new EntryKey(schema)) == Memory.NULL;
-    return isRemovedWithoutLoad ? null : requireNonNull(group.findColdAddress(entry));
+    return isRemovedWithoutLoad ? null : address;
+  }
+
+  private long getHotBytes(KeyGroup group) {
+    return Math.max(0, group.getHotBytes() - pinnedBytesByKeyGroup.get(group.getId()));
   }
 
   private BitSet listBusyKeyGroups() {

@@ -33,6 +33,7 @@ final class DroppedStatePurge {
   private final TableSchema schema;
   private final KeyGroupDirectory directory;
   private final ChangeTracker tracker;
+  private final ListPrefixWriter prefixWriter;
   private final EntryChange rootChange;
   private final EntryChange mapChange;
   private final BitSet unscannedKeyGroups = new BitSet();
@@ -48,6 +49,7 @@ final class DroppedStatePurge {
     this.schema = schema;
     this.directory = directory;
     this.tracker = tracker;
+    prefixWriter = new ListPrefixWriter(schema, tracker);
     rootChange = new EntryChange(schema);
     mapChange = new EntryChange(schema);
   }
@@ -109,7 +111,11 @@ final class DroppedStatePurge {
     group.getLock().beginWrite();
     entry = group.widenEntry(entry);
     boolean isDone = purgeMaps(group, entry);
-    if (isDone) {
+    if (rootChange.getKey().isListPart()) {
+      budgetBytes -= CHANGE_COST_BYTES * schema.countElements(ListPrefix.getSlot(key), entry);
+      ListPrefix.selectOwner(key, rootChange.getKey());
+      prefixWriter.trimPrefix(group, rootChange.getKey(), ListPrefix.getSlot(key), 0);
+    } else if (isDone) {
       purgeCells(group, entry);
     }
     group.getLock().endWrite();

@@ -31,7 +31,7 @@ final class KeyGroupContents {
     group.forEachHotEntry(
         entry -> {
           key.loadFromEntry(entry);
-          if (key.getKind() == Entry.ROOT && keyConsumer != null) {
+          if (Entry.isKey(entry) && keyConsumer != null) {
             if (!group.getSchema().hasOnlyDroppedStates(entry)) {
               keyConsumer.accept(copyKey(group.getSchema(), converter, entry, key));
             }
@@ -79,7 +79,7 @@ final class KeyGroupContents {
         }
         liveBytes += length;
         decoder.checkRecord(record, key, Entry.getVersion(stubEntry));
-        if (decoder.hasState(record)) {
+        if (decoder.hasState(record) && !key.isListPart()) {
           try {
             long entry = decoder.copyRecord(record, Entry.getTimestamp(stubEntry), recordGroup);
             keyConsumer.accept(copyKey(schema, converter, entry, key));

@@ -3,6 +3,7 @@ package io.keyflow.state.store;
 import io.keyflow.state.table.KeyGroup;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
+import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -42,7 +43,11 @@ final class KeyGroupDirectory {
   }
 
   List<KeyGroup> listGroups() {
-    return ids.stream().mapToObj(this::getGroup).toList();
+    var list = new ArrayList<KeyGroup>(ids.cardinality());
+    for (int id = ids.nextSetBit(0); id >= 0; id = ids.nextSetBit(id + 1)) {
+      list.add(getGroup(id));
+    }
+    return list;
   }
 
   void addGroup(KeyGroup group) {

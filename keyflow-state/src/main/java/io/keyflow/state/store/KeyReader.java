@@ -1,12 +1,10 @@
 package io.keyflow.state.store;
 
-import static java.util.Objects.requireNonNull;
-
 import io.keyflow.api.codec.ByteReader;
 import io.keyflow.api.codec.ByteWriter;
 import io.keyflow.state.UnsavedChange;
-import io.keyflow.state.cold.ColdAddress;
 import io.keyflow.state.cold.ColdRecord;
+import io.keyflow.state.cold.MissingRecords;
 import io.keyflow.state.log.SaveTracker;
 import io.keyflow.state.memory.Memory;
 import io.keyflow.state.table.Entry;
@@ -45,7 +43,7 @@ public final class KeyReader implements KeyState {
     NOT_OWNED,
     /** The key has held events; see {@link #getHeldHeader}. */
     HELD,
-    /** The key's state is in a segment; see {@link #getColdAddress}. The version is valid. */
+    /** The key's state is in a segment; see {@link #getMissingRecords}. The version is valid. */
     COLD,
     /** The function asked for more than {@link #setSizeLimit} permits. */
     TOO_LARGE,
@@ -70,6 +68,7 @@ public final class KeyReader implements KeyState {
   private final SaveTracker saves;
   private final EntryCopier copier;
   private final ElementConverter converter;
+  private final ListPrefixCopier prefixCopier;
   private final PageCopier pageCopier;
   private final RangeCopier rangeCopier;
   private final LargeMapCopier largeMaps;
@@ -111,7 +110,8 @@ public final class KeyReader implements KeyState {
     section = new ReadSection(schema, groups, clock);
     copier = new EntryCopier(schema, length -> reserveBytes(length, 0));
     converter = new ElementConverter(schema.getLayout());
-    pageCopier = new PageCopier(schema, section, copier);
+    prefixCopier = new ListPrefixCopier(schema, section, length -> reserveBytes(length, 0));
+    pageCopier = new PageCopier(schema, section, copier, prefixCopier);
     rangeCopier = new RangeCopier(schema, section, budget, copier);
     largeMaps = new LargeMapCopier(schema, section, copier, budget);
     mapEntryKey = new EntryKey(schema);
@@ -249,17 +249,24 @@ public final class KeyReader implements KeyState {
             });
   }
 
-  /** Returns the record that the last read, whose result was {@link Result#COLD}, needs. */
-  public ColdAddress getColdAddress() {
-    return requireNonNull(section.getColdAddress(), "The last read found no cold key");
+  /**
+   * Returns the records that the last read, whose result was {@link Result#COLD}, has lacked. With
+   * them, it may lack others.
+   */
+  public MissingRecords getMissingRecords() {
+    return section.getMissingRecords();
   }
 
   /**
    * Lets later reads use {@code record} if they find a stub with its address. They are ordinary
-   * reads of the key's version at that time, and leave the key cold (K11). Null forgets the record.
+   * reads of the key's version at that time, and leave the key cold (K11).
    */
-  public void setColdRecord(@Nullable ColdRecord record) {
-    section.setColdRecord(record);
+  public void addColdRecord(ColdRecord record) {
+    section.addColdRecord(record);
+  }
+
+  public void clearColdRecords() {
+    section.clearColdRecords();
   }
 
   /** Returns the header of the key that the last read found held. */
@@ -381,7 +388,7 @@ public final class KeyReader implements KeyState {
       return Result.HELD;
     }
     version = section.getVersion();
-    if (section.getColdAddress() != null) {
+    if (section.hasMissingRecords()) {
       return Result.COLD;
     }
     return section.getEntry() == Memory.NULL ? Result.ABSENT : Result.FOUND;
@@ -449,7 +456,8 @@ public final class KeyReader implements KeyState {
     if (outcome != ReadSection.Outcome.VALID
         || largeMaps.hasMissingMap()
         || section.getVersion() != version
-        || section.getEntry() == Memory.NULL) {
+        || section.getEntry() == Memory.NULL
+        || section.hasMissingRecords()) {
       hasConflict = true;
       if (hasRanges) {
         rangeCopier.discardRanges(); // The function may catch the exception and ask again.
@@ -470,6 +478,9 @@ public final class KeyReader implements KeyState {
       section.expectMapEntries(copy.count);
     }
     copy.elements.reset();
+    if (prefixCopier.locatePrefix(slot) > 0 && section.getEntry() != Memory.NULL) {
+      prefixCopier.copyElements(copy.elements);
+    }
     copier.copySlot(slot, section.getEntry(), section.getKey(), copy.elements);
   }
 
@@ -487,7 +498,8 @@ public final class KeyReader implements KeyState {
   }
 
   private void copyCount(int slot) {
-    copies[slot].count = schema.countElements(slot, section.getEntry());
+    copies[slot].count =
+        schema.countElements(slot, section.getEntry()) + prefixCopier.locatePrefix(slot);
   }
 
   private void findCopiedMapValue(int slot, byte[] mapKey) {

@@ -36,7 +36,7 @@ public final class KeyScanner {
     KeyGroup group = directory.getGroup(keyGroup);
     group.forEachEntry(
         entry -> {
-          if (Entry.getKind(entry) == Entry.ROOT) {
+          if (Entry.isKey(entry)) {
             key.loadFromEntry(entry);
             receiver.accept(copyKey());
           }
@@ -54,7 +54,7 @@ public final class KeyScanner {
     group.setOldestTimestamp(Long.MAX_VALUE);
     group.forEachEntry(
         entry -> {
-          if (Entry.getKind(entry) != Entry.ROOT) {
+          if (!Entry.isKey(entry)) {
             return;
           }
           long timestamp = Entry.getTimestamp(entry);

@@ -28,6 +28,8 @@ import org.jspecify.annotations.Nullable;
  * <p>Thread ownership: the store's writer, which reuses one instance.
  */
 public final class KeyTransaction implements KeyState {
+  private static final int NO_SLOT = -1;
+
   private final TableSchema schema;
   private final ChangeTracker tracker;
   private final ExpiryClock clock;
@@ -43,6 +45,7 @@ public final class KeyTransaction implements KeyState {
   private final EntryChange change;
   private final EntryKey key;
   private final EntryKey headerKey;
+  private final ListPrefix prefix;
   private final PendingCell[] cellsBySlot;
   private final PendingMap[] maps;
   private final ByteWriter scratch;
@@ -52,6 +55,11 @@ public final class KeyTransaction implements KeyState {
   private long entry;
   private boolean isKeyHeld;
   private boolean isKeyCold;
+  private boolean hasListParts;
+
+  /** The list with a prefix that this transaction has tried to read, if any. */
+  private int missingSlot = NO_SLOT;
+
   private boolean hasStateWrites;
   private long childWriteBytes;
   private long bufferedChildBytes;
@@ -75,6 +83,7 @@ public final class KeyTransaction implements KeyState {
     this.accessCheck = accessCheck;
     heldClock = new ExpiryClock(schema.getLayout());
     headerKey = new EntryKey(schema);
+    prefix = new ListPrefix(schema);
     scratch = new ByteWriter(256, limits.maxCallBytes());
     copier = new EntryCopier(schema, length -> length);
     change = new EntryChange(schema);
@@ -123,15 +132,31 @@ public final class KeyTransaction implements KeyState {
   }
 
   /**
-   * Returns null unless the key is cold. Then its state cannot be accessed: load the record at this
-   * address with {@link ColdKeys#loadKey}, and begin another transaction (K11).
+   * Returns null unless the key is cold, or waits for a list. Then its state cannot be accessed:
+   * load the record at this address with {@link ColdKeys#loadKey}, and begin another transaction
+   * (K11).
    */
   public @Nullable ColdAddress getColdAddress() {
-    return isKeyCold ? group.findColdAddress(entry) : null;
+    return isKeyCold ? coldKeys.findMissingRecord(group, key, entry) : null;
+  }
+
+  /**
+   * Returns false if the transaction can commit. Otherwise it has lacked a record, and {@link
+   * #getColdAddress} has that from now on. Call it after the job's code has returned.
+   */
+  public boolean awaitMissingState() {
+    if (missingSlot != NO_SLOT) {
+      coldKeys.awaitList(group, key, missingSlot);
+      missingSlot = NO_SLOT;
+    }
+    return isKeyCold;
   }
 
   @Override
   public ByteReader readElements(int slot) {
+    if (hasListParts && countPrefixElements(slot) > 0) {
+      throw abandonForList(slot);
+    }
     try {
       return converter.convertValues(slot, getCell(slot).readResult(entry, scratch, result));
     } catch (CapacityExceededException _) {
@@ -141,7 +166,7 @@ public final class KeyTransaction implements KeyState {
 
   @Override
   public int getElementCount(int slot) {
-    return getCell(slot).getResultCount(entry);
+    return getCell(slot).getResultCount(entry) + (hasListParts ? countPrefixElements(slot) : 0);
   }
 
   @Override
@@ -267,6 +292,9 @@ public final class KeyTransaction implements KeyState {
       return;
     }
     if (isKeyCold) {
+      if (hasStateWrites) {
+        throw new ColdKeyException(getKey());
+      }
       timerWriter.commitWrites();
       return;
     }
@@ -323,6 +351,8 @@ public final class KeyTransaction implements KeyState {
     key.setProbeHint(probeHint);
     entry = keyGroup.findEntry(key);
     isKeyCold = false;
+    hasListParts = keyGroup.hasListParts();
+    missingSlot = NO_SLOT;
     if (shape.isNarrow(entry)) {
       openNarrowEntry();
     }
@@ -330,12 +360,50 @@ public final class KeyTransaction implements KeyState {
     if (!isKeyHeld) {
       removeKeyIfExpired(clock);
     }
+    if (hasListParts && !isKeyCold && coldKeys.isListAwaited(group, key)) {
+      isKeyCold = !coldKeys.tryJoinList(group, key);
+      entry = group.findEntry(key);
+    }
+  }
+
+  boolean isListRarelyRead(int slot) {
+    return cellsBySlot[slot].isRarelyRead();
   }
 
   /** Makes the TTL of the transaction's key, which is held, run on {@code sourceTimeMillis}. */
   void setHeldSourceTime(long sourceTimeMillis) {
     heldClock.setSourceTime(sourceTimeMillis);
     removeKeyIfExpired(heldClock);
+  }
+
+  /** Returns how many elements the prefix of a state has after the commit, and selects it. */
+  private int countPrefixElements(int slot) {
+    PendingCell cell = getCell(slot);
+    return schema.getCell(slot).isList() && prefix.locatePrefix(group, key, slot)
+        ? Math.min(prefix.getElementCount(), cell.getMaxPrefixCount(entry))
+        : 0;
+  }
+
+  private RuntimeException abandonForList(int slot) {
+    long sizeBytes = prefix.listChunks().stream().skip(1).mapToLong(ListChunk::sizeBytes).sum();
+    if (sizeBytes > limits.maxCallBytes()) {
+      return limits.createReadFailure();
+    }
+    cellsBySlot[slot].countRead();
+    missingSlot = slot;
+    isKeyCold = true;
+    return new ColdKeyException(getKey());
+  }
+
+  /** Removes from the prefixes what the change drops from their lists. */
+  private void trimPrefixes(boolean hasState) {
+    for (CellChange cell : change.getCells()) {
+      int slot = cell.getCell().getSlot();
+      if (cell.getCell().isList() && (cell.isPresent() || !hasState)) {
+        coldKeys.trimPrefix(
+            group, key, slot, hasState ? cellsBySlot[slot].getMaxPrefixCount(entry) : 0);
+      }
+    }
   }
 
   private void openNarrowEntry() {
@@ -464,6 +532,9 @@ public final class KeyTransaction implements KeyState {
 
   /** The root entry is created before its map entries and removed after them. */
   private void writeState(boolean hasState) {
+    if (hasListParts && entry != Memory.NULL) {
+      trimPrefixes(hasState);
+    }
     if (hasState) {
       entry = tracker.updateEntry(group, entry, change);
     } else if (entry == Memory.NULL) {

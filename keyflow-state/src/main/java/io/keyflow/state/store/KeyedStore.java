@@ -126,7 +126,9 @@ public final class KeyedStore implements AutoCloseable {
     clock = contents.clock;
     watches = contents.watches;
     tracker = new ChangeTracker(schema, undoLog, snapshotter, contents.saves);
-    coldKeys = new ColdKeys(schema, contents, tracker, this::applyTimerWrites);
+    coldKeys =
+        new ColdKeys(
+            schema, contents, tracker, limits, this::applyTimerWrites, this::getTransaction);
     purge = new DroppedStatePurge(schema, directory, tracker);
     heldEntries = new HeldEntries(schema, directory, tracker, watches);
     timerWriter = new TimerWriter(schema, tracker, timerIndex, heldEntries);
@@ -381,7 +383,7 @@ public final class KeyedStore implements AutoCloseable {
    */
   public boolean rollBack(long checkpointId, long durableCheckpointId) {
     timerWriter.applyWrites();
-    coldKeys.discardBuilds();
+    coldKeys.discardPendingWork();
     snapshotter.discardSnapshotAfter(checkpointId);
     finishSnapshot();
     for (KeyGroup group : listAllGroups()) {
@@ -479,7 +481,7 @@ public final class KeyedStore implements AutoCloseable {
    */
   public void retireKeyGroup(int keyGroup, long barrierCheckpointId) {
     KeyGroup group = directory.getGroup(keyGroup);
-    coldKeys.discardBuilds(keyGroup);
+    coldKeys.discardPendingWork(keyGroup);
     retired.addGroup(group);
     directory.removeGroup(group);
     snapshotter.retireKeyGroup(group, barrierCheckpointId);
@@ -567,7 +569,7 @@ public final class KeyedStore implements AutoCloseable {
           "The store is already taken over, or the next layout does not extend its own");
     }
     timerWriter.applyWrites();
-    coldKeys.discardBuilds();
+    coldKeys.discardPendingWork();
     isTakenOver = true;
     return contents;
   }
@@ -594,7 +596,7 @@ public final class KeyedStore implements AutoCloseable {
   }
 
   private void freeGroup(KeyGroup group) {
-    coldKeys.discardBuilds(group.getId());
+    coldKeys.discardPendingWork(group.getId());
     snapshotter.removeKeyGroup(group);
     directory.removeGroup(group);
     retired.removeGroup(group);

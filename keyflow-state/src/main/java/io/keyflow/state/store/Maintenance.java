@@ -149,11 +149,11 @@ final class Maintenance {
 
   private void removeExpiredKeys(KeyGroup group) {
     group.setOldestTimestamp(Long.MAX_VALUE);
-    // A transaction widens a narrow entry, which would add one during the iteration.
-    List<byte[]> narrowKeys = new ArrayList<>();
+    // A transaction widens a narrow key or list part, which would add one during the iteration.
+    List<byte[]> deferredKeys = new ArrayList<>();
     group.forEachEntry(
         entry -> {
-          if (Entry.getKind(entry) != Entry.ROOT) {
+          if (!Entry.isKey(entry)) {
             return;
           }
           long timestamp = Entry.getTimestamp(entry);
@@ -162,13 +162,14 @@ final class Maintenance {
             return;
           }
           expiredKey.loadFromEntry(entry);
-          if (group.getSchema().getShape(Entry.ROOT).isNarrow(entry) && !Entry.isStub(entry)) {
-            narrowKeys.add(Arrays.copyOf(expiredKey.getArray(), expiredKey.getLength()));
+          if (group.hasListParts()
+              || (group.getSchema().getShape(Entry.ROOT).isNarrow(entry) && !Entry.isStub(entry))) {
+            deferredKeys.add(Arrays.copyOf(expiredKey.getArray(), expiredKey.getLength()));
           } else {
             removeExpiredKey(group);
           }
         });
-    for (byte[] key : narrowKeys) {
+    for (byte[] key : deferredKeys) {
       expiredKey.wrapBytes(Entry.ROOT, key, 0, key.length);
       removeExpiredKey(group);
     }

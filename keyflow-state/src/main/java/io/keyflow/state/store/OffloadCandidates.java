@@ -2,6 +2,7 @@ package io.keyflow.state.store;
 
 import io.keyflow.state.cold.ColdRecord;
 import io.keyflow.state.memory.Memory;
+import io.keyflow.state.table.Cell;
 import io.keyflow.state.table.Entry;
 import io.keyflow.state.table.EntryKey;
 import io.keyflow.state.table.KeyGroup;
@@ -11,6 +12,7 @@ import io.keyflow.state.table.TableSchema;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.IntPredicate;
 import org.agrona.collections.LongArrayList;
 
 /**
@@ -27,11 +29,15 @@ final class OffloadCandidates {
 
   private final KeyGroup group;
   private final TableSchema schema;
+  private final StateLimits limits;
+  private final IntPredicate isListRarelyRead;
   private final EntryKey key;
   private final EntryKey headerKey;
   private long pinnedBytes;
 
-  OffloadCandidates(KeyGroup group) {
+  OffloadCandidates(KeyGroup group, StateLimits limits, IntPredicate isListRarelyRead) {
+    this.limits = limits;
+    this.isListRarelyRead = isListRarelyRead;
     this.group = group;
     schema = group.getSchema();
     key = new EntryKey(schema);
@@ -49,7 +55,7 @@ final class OffloadCandidates {
     pinnedBytes = group.getHotBytes();
     group.forEachHotEntry(
         entry -> {
-          long sizeBytes = measureOffloadableKey(entry);
+          long sizeBytes = hasLongList(entry) ? Entry.getSize(entry) : measureOffloadableKey(entry);
           pinnedBytes -= sizeBytes;
           if (sizeBytes > 0 && Entry.getTimestamp(entry) <= maxTimestamp) {
             entries.addLong(entry);
@@ -83,11 +89,7 @@ final class OffloadCandidates {
    * of a hot key that can become cold.
    */
   long measureOffloadableKey(long entry) {
-    if (entry == Memory.NULL
-        || Entry.getKind(entry) != Entry.ROOT
-        || Entry.isStub(entry)
-        || schema.hasOnlyDroppedStates(entry)
-        || isHeld(entry)) {
+    if (!isMovableKey(entry)) {
       return 0;
     }
     long sizeBytes = Entry.getSize(entry);
@@ -108,6 +110,38 @@ final class OffloadCandidates {
     return savedBytes >= MIN_SAVED_BYTES && sizeBytes <= ColdRecord.MAX_CONTENT_BYTES
         ? sizeBytes
         : 0;
+  }
+
+  /** Returns whether {@code entry} is a key that should keep all but the old part of a list. */
+  boolean hasLongList(long entry) {
+    if (Entry.getSize(entry) < limits.minSpillBytes()
+        || !isMovableKey(entry)
+        || Entry.getKeyLength(entry) > ListPrefix.MAX_KEY_BYTES) {
+      return false;
+    }
+    return Arrays.stream(schema.getShape(Entry.ROOT).getCells())
+        .anyMatch(cell -> isLongList(cell, entry));
+  }
+
+  boolean isLongList(Cell cell, long rootEntry) {
+    return cell.existsIn(rootEntry)
+        && cell.getCount(rootEntry) > 1
+        && cell.getLength(rootEntry) >= limits.minSpillBytes()
+        && ListSpill.fitsRecord(cell.skipElement(rootEntry, 0))
+        && !schema.getLayout().slots().get(cell.getSlot()).isDropped()
+        && isListRarelyRead.test(cell.getSlot());
+  }
+
+  int getMaxChunkBytes() {
+    return limits.getMaxChunkBytes();
+  }
+
+  private boolean isMovableKey(long entry) {
+    return entry != Memory.NULL
+        && Entry.isKey(entry)
+        && !Entry.isStub(entry)
+        && !schema.hasOnlyDroppedStates(entry)
+        && !isHeld(entry);
   }
 
   private boolean isHeld(long rootEntry) {

@@ -22,6 +22,7 @@ import java.util.zip.CRC32C;
  *       stays valid through all writes, but not under another worker's hash seed.
  *   <li>In a list, the position is a byte offset plus {@link Cell#getOrigin}. It stays valid until
  *       the element at it is dropped, but not in another copy of the list.
+ *   <li>In the prefix of a list, see {@link ListPrefixCopier}.
  * </ul>
  *
  * <p>Thread ownership: one reader thread. {@link #copyPage} runs inside {@link
@@ -40,6 +41,7 @@ final class PageCopier {
   private final TableSchema schema;
   private final ReadSection section;
   private final EntryCopier copier;
+  private final ListPrefixCopier prefixCopier;
   private final ByteWriter elements = new ByteWriter(0);
 
   /** Identifies the key and the state of the present page, under this hash seed. */
@@ -49,7 +51,9 @@ final class PageCopier {
   private boolean isFirst;
   private long nextCursor;
 
-  PageCopier(TableSchema schema, ReadSection section, EntryCopier copier) {
+  PageCopier(
+      TableSchema schema, ReadSection section, EntryCopier copier, ListPrefixCopier prefixCopier) {
+    this.prefixCopier = prefixCopier;
     this.schema = schema;
     this.section = section;
     this.copier = copier;
@@ -123,7 +127,8 @@ final class PageCopier {
 
   private void copyListPage(Cell list, long cursor, int pageSize) {
     long entry = section.getEntry();
-    size = list.getCount(entry);
+    int prefixCount = prefixCopier.locatePrefix(list.getSlot());
+    size = prefixCount + list.getCount(entry);
     int listBytes = list.getLength(entry);
     int position = (int) cursor - list.getOrigin(entry);
     int checkedBytes = Byte.toUnsignedInt((byte) (cursor >> Integer.SIZE));
@@ -133,6 +138,9 @@ final class PageCopier {
             || position > listBytes - checkedBytes
             || cursor != createListCursor(list, position, checkedBytes);
     int start = isFirst ? 0 : position;
+    if (isFirst && prefixCount > 0 && tryCopyPrefixPage(cursor, pageSize)) {
+      return;
+    }
     int end = start;
     for (int count = 0;
         count < pageSize && end < listBytes && end - start < MAX_PAGE_BYTES;
@@ -144,6 +152,19 @@ final class PageCopier {
         end < listBytes
             ? createListCursor(list, end, Math.min(listBytes - end, MAX_CHECKED_LIST_BYTES))
             : 0;
+  }
+
+  /** Returns false if {@code cursor} is at the start of the tail. */
+  private boolean tryCopyPrefixPage(long cursor, int pageSize) {
+    long startIndex =
+        prefixCopier.resolvePosition((int) cursor, (int) (cursor >> Integer.SIZE), stateCheck);
+    isFirst = startIndex == prefixCopier.getFirstIndex();
+    if (startIndex == prefixCopier.getEndIndex()) {
+      return false;
+    }
+    long endIndex = prefixCopier.copyPage(startIndex, pageSize, elements);
+    nextCursor = createCursor(prefixCopier.computeCheck(endIndex, stateCheck), (int) endIndex);
+    return true;
   }
 
   private int skipElement(Cell list, int position) {

@@ -16,12 +16,16 @@ final class PendingCell {
   /** Replaced and dropped elements are removed from the buffer once they take this much. */
   private static final int MAX_DEAD_BYTES = 1 << 20;
 
+  private static final int MIN_APPENDS_PER_READ = 16;
+
   private final Cell cell;
   private final int version;
   private final CellChange change;
   private final ByteWriter added;
   private final Runnable accessCheck;
   private final ByteReader addedReader = new ByteReader();
+  private long appendCount;
+  private long readCount;
 
   PendingCell(CellChange change, int version, int maxBufferBytes, Runnable accessCheck) {
     this.accessCheck = accessCheck;
@@ -50,6 +54,21 @@ final class PendingCell {
     endElement(entry, start);
   }
 
+  void countRead() {
+    readCount++;
+  }
+
+  /** Returns whether transactions have read this list much less often than appended to it. */
+  boolean isRarelyRead() {
+    return readCount * MIN_APPENDS_PER_READ <= appendCount;
+  }
+
+  /** Returns the most elements that the list's prefix can have after the commit. */
+  int getMaxPrefixCount(long entry) {
+    boolean dropsFromTail = change.isPresent() && change.getKeptCount() < cell.getCount(entry);
+    return dropsFromTail ? 0 : cell.getMaxCount() - getResultCount(entry);
+  }
+
   int getResultCount(long entry) {
     return change.isPresent() ? change.getResultCount() : cell.getCount(entry);
   }
@@ -63,6 +82,7 @@ final class PendingCell {
       Memory.getBytes(cell.getDataAddress(entry), value, 0, storedLength);
       return result.wrap(value, 0, storedLength);
     }
+    countRead();
     int keptLength = change.isPresent() ? change.getKeptLength() : storedLength;
     int addedLength = change.isPresent() ? change.getAddedLength() : 0;
     byte[] array = scratch.ensureWritable(keptLength + addedLength);
@@ -100,6 +120,7 @@ final class PendingCell {
   }
 
   private void appendToList(long entry, int elementStart) {
+    appendCount++;
     boolean isChanged = change.isPresent();
     int storedLength = cell.getLength(entry);
     int keptCount = isChanged ? change.getKeptCount() : cell.getCount(entry);

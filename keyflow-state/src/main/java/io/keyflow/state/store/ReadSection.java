@@ -3,6 +3,7 @@ package io.keyflow.state.store;
 import io.keyflow.state.UnsavedChange;
 import io.keyflow.state.cold.ColdAddress;
 import io.keyflow.state.cold.ColdRecord;
+import io.keyflow.state.cold.MissingRecords;
 import io.keyflow.state.log.SaveTracker;
 import io.keyflow.state.memory.Memory;
 import io.keyflow.state.table.Entry;
@@ -11,6 +12,10 @@ import io.keyflow.state.table.KeyGroup;
 import io.keyflow.state.table.KeyGroupLookup;
 import io.keyflow.state.table.SequenceLock;
 import io.keyflow.state.table.TableSchema;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
 import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
 
@@ -61,16 +66,22 @@ final class ReadSection {
   private final EntryKey key;
   private final EntryKey headerKey;
   private final ColdRecordDecoder decoder;
+  private final Map<ColdAddress, ColdRecord> coldRecords = new HashMap<>();
 
-  /** Has the entries of {@code coldRecord} from its first use until {@link #finishRead}. */
+  /** The chunks that the latest attempt has lacked. */
+  private final List<ColdAddress> missingChunks = new ArrayList<>();
+
+  /** Has the entries of the key's record from its first use until {@link #finishRead}. */
   private final KeyGroup recordGroup;
 
   private KeyGroup group;
-  private @Nullable ColdRecord coldRecord;
   private long recordEntry = Memory.NULL;
+  private @Nullable ColdAddress recordAddress;
 
-  /** The record that the key needs, if that is not {@code coldRecord}. */
+  /** The key's own record, if it is cold and that is missing. */
   private @Nullable ColdAddress coldAddress;
+
+  private long missingChunkBytes;
 
   /** The key group and stamp at which {@code entry} was located, or null for a new key. */
   private @Nullable KeyGroup locatedGroup;
@@ -234,13 +245,38 @@ final class ReadSection {
     }
   }
 
-  void setColdRecord(@Nullable ColdRecord record) {
-    coldRecord = record;
+  void addColdRecord(ColdRecord record) {
+    coldRecords.put(record.getAddress(), record);
   }
 
-  /** Returns null unless the key is cold, and its record is missing. */
-  @Nullable ColdAddress getColdAddress() {
-    return coldAddress;
+  void clearColdRecords() {
+    coldRecords.clear();
+  }
+
+  /** Returns the record of a chunk, or notes that it is missing. */
+  @Nullable ColdRecord findRecord(ColdAddress address, int sizeBytes) {
+    ColdRecord record = coldRecords.get(address);
+    if (record == null) {
+      missingChunks.add(address);
+      missingChunkBytes += sizeBytes;
+    }
+    return record;
+  }
+
+  /** Returns whether the last copy is incomplete, because it has lacked a record. */
+  boolean hasMissingRecords() {
+    return coldAddress != null || missingChunkBytes > 0;
+  }
+
+  MissingRecords getMissingRecords() {
+    return coldAddress != null
+        ? new MissingRecords(List.of(coldAddress), coldAddress.length())
+        : new MissingRecords(List.copyOf(missingChunks), missingChunkBytes);
+  }
+
+  /** Returns the store's key group, which has the prefixes of the key's lists. */
+  KeyGroup getStoredGroup() {
+    return group;
   }
 
   EntryKey getKey() {
@@ -290,6 +326,10 @@ final class ReadSection {
     if (!lock.isReadValid(stamp)) {
       return false;
     }
+    if (missingChunkBytes > 0) {
+      missingChunkBytes = 0;
+      missingChunks.clear();
+    }
     try {
       if (!group.equals(locatedGroup) || stamp != locatedStamp) {
         locateKey();
@@ -307,7 +347,7 @@ final class ReadSection {
 
   private void locateKey() {
     heldHeaderEntry = group.findHeldHeader(key, headerKey);
-    entry = group.findEntry(key);
+    entry = group.hasListParts() && key.isListPart() ? Memory.NULL : group.findEntry(key);
     coldAddress = null;
     hasRootEntry = entry != Memory.NULL;
     timestamp = hasRootEntry ? Entry.getTimestamp(entry) : 0;
@@ -334,8 +374,9 @@ final class ReadSection {
     if (!group.getLock().isReadValid(stamp)) {
       throw new ReadConflictException();
     }
-    ColdRecord record = coldRecord;
-    if (record == null || !record.getAddress().equals(address)) {
+    ColdRecord record = coldRecords.get(address);
+    if (record == null
+        || (recordEntry != Memory.NULL && !record.getAddress().equals(recordAddress))) {
       coldAddress = address;
     } else if (recordEntry != Memory.NULL) {
       entry = recordEntry;
@@ -343,6 +384,7 @@ final class ReadSection {
       decoder.checkRecord(record, key, version);
       if (decoder.hasState(record)) {
         recordEntry = decoder.copyRecord(record, timestamp, recordGroup);
+        recordAddress = address;
         entry = recordEntry;
       }
     }

@@ -43,19 +43,25 @@ public final class SegmentBuild {
   private final EntryChange rootChange;
   private final EntryChange mapChange;
   private final Queue<SegmentCopier.CopiedKey> copiedKeys = new ArrayDeque<>();
+  private final Queue<ListSpill> spills = new ArrayDeque<>();
   private final IntHashSet excludedKeyHashes = new IntHashSet();
   private @Nullable SegmentCopier copier;
   private int sizeBytes;
   private boolean isDiscarded;
   private boolean isEnded;
 
-  SegmentBuild(SegmentId id, KeyGroup group, ChangeTracker tracker, ColdKeys owner) {
+  SegmentBuild(
+      SegmentId id,
+      KeyGroup group,
+      OffloadCandidates candidates,
+      ChangeTracker tracker,
+      ColdKeys owner) {
     this.id = id;
     this.group = group;
     this.tracker = tracker;
     this.owner = owner;
-    candidates = new OffloadCandidates(group);
-    copier = new SegmentCopier(id, group, candidates, copiedKeys::add);
+    this.candidates = candidates;
+    copier = new SegmentCopier(id, group, candidates, copiedKeys::add, spills::add);
     rootChange = new EntryChange(group.getSchema());
     mapChange = new EntryChange(group.getSchema());
   }
@@ -76,7 +82,8 @@ public final class SegmentBuild {
   /**
    * Adds the least recently changed hot keys, as far as they take about {@code maxBytes} of memory
    * and were last changed up to {@code maxTimestamp}. It visits all hot entries of the key group.
-   * Keys that are held, very small or very large stay hot.
+   * Keys that are held, very small or very large stay hot. A key with a long list that transactions
+   * rarely read gives up only that list's older elements.
    */
   public void addOldestKeys(long maxBytes, long maxTimestamp) {
     if (copier != null) {
@@ -109,7 +116,7 @@ public final class SegmentBuild {
 
   /** Returns the segment. If it would have no key, discards the build and returns null. */
   public byte @Nullable [] finishCopy() {
-    if (copier == null || copiedKeys.isEmpty()) {
+    if (copier == null || isEmpty()) {
       discard();
       return null;
     }
@@ -130,12 +137,15 @@ public final class SegmentBuild {
     StubTable stubs = group.getStubs();
     if (!isEnded && stubs != null && stubs.getSegmentCount() >= StubTable.MAX_SEGMENT_COUNT) {
       copiedKeys.removeIf(SegmentCopier.CopiedKey::isHot); // Only compactions may continue.
+      spills.clear();
     }
-    for (long costBytes = 0; costBytes < STEP_BUDGET_BYTES && !copiedKeys.isEmpty(); ) {
-      costBytes += Maintenance.VISIT_COST_BYTES + installKey(copiedKeys.remove());
+    for (long costBytes = 0; costBytes < STEP_BUDGET_BYTES && !isEmpty(); ) {
+      costBytes += Maintenance.VISIT_COST_BYTES;
+      costBytes +=
+          spills.isEmpty() ? installKey(copiedKeys.remove()) : installSpill(spills.remove());
     }
     owner.recordKeyGroup(group);
-    if (copiedKeys.isEmpty()) {
+    if (isEmpty()) {
       endBuild();
     }
     return !isEnded;
@@ -160,7 +170,17 @@ public final class SegmentBuild {
     isEnded = true;
     copier = null;
     copiedKeys.clear();
+    spills.clear();
     owner.removeBuild(this);
+  }
+
+  private boolean isEmpty() {
+    return copiedKeys.isEmpty() && spills.isEmpty();
+  }
+
+  private int installSpill(ListSpill spill) {
+    spill.installChunks(id, sizeBytes, tracker, owner);
+    return spill.getSizeBytes();
   }
 
   /** Returns the memory of the entries that the stub has replaced. */

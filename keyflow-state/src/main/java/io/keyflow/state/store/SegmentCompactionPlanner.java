@@ -39,9 +39,15 @@ final class SegmentCompactionPlanner {
         planGarbageBytes = garbageBytes;
         plan = selectEmptiest(stubs.listSegments());
       }
-    } else if (plan.isEmpty() && stubs.getSegmentCount() >= MERGE_COUNT) {
+    } else if (plan.isEmpty()
+        && stubs.getSegmentCount() >= MERGE_COUNT
+        && stubs.hasUnexaminedSegments()) {
       List<SegmentUsage> tier = selectFullestTier(stubs.listSegments());
-      plan = tier.size() >= MERGE_COUNT ? tier : plan;
+      if (tier.size() >= MERGE_COUNT) {
+        plan = tier;
+      } else {
+        stubs.markSegmentsExamined();
+      }
     }
   }
 

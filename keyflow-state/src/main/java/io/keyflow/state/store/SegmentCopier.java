@@ -7,6 +7,7 @@ import io.keyflow.state.cold.CorruptSegmentException;
 import io.keyflow.state.cold.SegmentFormat;
 import io.keyflow.state.cold.SegmentId;
 import io.keyflow.state.cold.SegmentWriter;
+import io.keyflow.state.table.Cell;
 import io.keyflow.state.table.Entry;
 import io.keyflow.state.table.EntryKey;
 import io.keyflow.state.table.KeyGroup;
@@ -39,10 +40,12 @@ final class SegmentCopier {
   @SuppressWarnings("ArrayRecordComponent") // Never compared.
   private record InputSegment(SegmentId id, byte[] bytes) {}
 
+  private final SegmentId id;
   private final KeyGroup group;
   private final TableSchema schema;
   private final OffloadCandidates candidates;
   private final Consumer<CopiedKey> listener;
+  private final Consumer<ListSpill> spillListener;
   private final SegmentWriter writer;
   private final EntryCopier entryCopier;
   private final ColdRecordDecoder decoder;
@@ -55,7 +58,13 @@ final class SegmentCopier {
   private int inputOffset = SegmentFormat.HEADER_BYTES;
 
   SegmentCopier(
-      SegmentId id, KeyGroup group, OffloadCandidates candidates, Consumer<CopiedKey> listener) {
+      SegmentId id,
+      KeyGroup group,
+      OffloadCandidates candidates,
+      Consumer<CopiedKey> listener,
+      Consumer<ListSpill> spillListener) {
+    this.id = id;
+    this.spillListener = spillListener;
     this.group = group;
     this.candidates = candidates;
     this.listener = listener;
@@ -70,13 +79,13 @@ final class SegmentCopier {
     hotKeys.addAll(keys);
   }
 
-  void addSegment(SegmentId id, byte[] bytes) {
-    int keyGroup = SegmentFormat.readKeyGroup(id, bytes);
+  void addSegment(SegmentId inputId, byte[] bytes) {
+    int keyGroup = SegmentFormat.readKeyGroup(inputId, bytes);
     if (keyGroup != group.getId()) {
       throw new CorruptSegmentException(
-          id, 0, "it belongs to key group %d, expected %d".formatted(keyGroup, group.getId()));
+          inputId, 0, "it belongs to key group %d, expected %d".formatted(keyGroup, group.getId()));
     }
-    segments.add(new InputSegment(id, bytes));
+    segments.add(new InputSegment(inputId, bytes));
   }
 
   /** Copies about {@code budgetBytes}, and returns true if more remains. */
@@ -99,6 +108,9 @@ final class SegmentCopier {
   private int copyHotKey(byte[] keyBytes) {
     key.wrapBytes(Entry.ROOT, keyBytes, 0, keyBytes.length);
     long entry = group.findEntry(key);
+    if (candidates.hasLongList(entry)) {
+      return copyLongLists(keyBytes, entry);
+    }
     if (candidates.measureOffloadableKey(entry) == 0) {
       return 0;
     }
@@ -113,6 +125,19 @@ final class SegmentCopier {
     }
     addRecord(keyBytes, Entry.getVersion(entry), true);
     return contents.getPosition();
+  }
+
+  private int copyLongLists(byte[] keyBytes, long entry) {
+    int copiedBytes = 0;
+    for (Cell cell : schema.getShape(Entry.ROOT).getCells()) {
+      if (candidates.isLongList(cell, entry) && writer.hasCapacity()) {
+        var spill = new ListSpill(group, keyBytes, cell, entry);
+        spill.writeChunks(id, writer, key, candidates.getMaxChunkBytes());
+        spillListener.accept(spill);
+        copiedBytes += spill.getSizeBytes();
+      }
+    }
+    return copiedBytes;
   }
 
   private int copyNextRecord() {

@@ -8,10 +8,13 @@ import io.keyflow.state.StateLimitException;
  * @param maxCallBytes the limit of one transaction's writes, and of each list or map that it reads
  *     as a whole
  * @param maxKeyGroupBytes the size of a key group beyond which its large keys cannot grow
+ * @param minSpillBytes the size of a list's tail from which it is moved to the list's prefix
  */
-record StateLimits(int maxCallBytes, long maxKeyGroupBytes) {
+record StateLimits(int maxCallBytes, long maxKeyGroupBytes, int minSpillBytes) {
+  private static final int MAX_CHUNK_FACTOR = 16;
+
   /** With the reserve and the held events, every snapshot block fits an array. */
-  static final StateLimits DEFAULT = new StateLimits(256 << 20, 1L << 30);
+  static final StateLimits DEFAULT = new StateLimits(256 << 20, 1L << 30, 8 << 10);
 
   /** The heap that a buffered write to a map or of a timer takes, beyond its bytes. */
   static final int CHILD_WRITE_OVERHEAD_BYTES = 128;
@@ -27,6 +30,11 @@ record StateLimits(int maxCallBytes, long maxKeyGroupBytes) {
   /** A key whose values and lists, or whose writes in one transaction, take more is large. */
   long getMaxSmallKeyBytes() {
     return maxKeyGroupBytes / MAX_SMALL_KEY_MAP_SIZE;
+  }
+
+  /** A chunk of a list's prefix ends with the element that reaches this size. */
+  int getMaxChunkBytes() {
+    return minSpillBytes * MAX_CHUNK_FACTOR;
   }
 
   void checkWriteSize(long sizeBytes) {

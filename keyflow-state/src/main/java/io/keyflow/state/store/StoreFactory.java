@@ -88,7 +88,8 @@ public final class StoreFactory {
   /**
    * Passes on a copy of each key, timer and held entry of a detached key group of this factory.
    *
-   * @param segmentReader returns the bytes of a whole segment. It is called once for each
+   * @param segmentReader returns the bytes of a whole segment. It is called once for each, and
+   *     again for those with chunks of long lists
    * @throws io.keyflow.state.cold.CorruptSegmentException if they are damaged
    */
   public void visitContents(
@@ -98,8 +99,10 @@ public final class StoreFactory {
       Consumer<StoredTimer> timerConsumer,
       Consumer<StoredHeldEntry> heldConsumer) {
     KeyGroup group = RestoredKeyGroup.resolveKeyGroup(keyGroup, this).getGroup();
-    KeyGroupContents.visitContents(group, keyConsumer, timerConsumer, heldConsumer);
-    KeyGroupContents.visitColdKeys(group, segmentReader, keyConsumer);
+    var lists = new ListPrefixExporter(group, segmentReader, keyConsumer);
+    KeyGroupContents.visitContents(group, lists::addKey, timerConsumer, heldConsumer);
+    KeyGroupContents.visitColdKeys(group, segmentReader, lists::addKey);
+    lists.finishBatch();
   }
 
   /** Like {@link #visitContents}, but copies no key's state. */

@@ -62,6 +62,13 @@ public final class Entry {
         && entry != Memory.NULL;
   }
 
+  /** Returns whether the entry is the root entry of a key, and not a part of a list's prefix. */
+  public static boolean isKey(long entry) {
+    return getKind(entry) == ROOT
+        && (getKeyLength(entry) == 0
+            || !EntryKey.isListPartMarker(Memory.getByte(entry + getFieldsEnd(entry))));
+  }
+
   /** Returns the offset of the key, which follows the last field that the entry has. */
   static int getFieldsEnd(long rootEntry) {
     int fieldWords = Memory.getInt(rootEntry, KEY_DESCRIPTOR_OFFSET) >>> FIELD_WORDS_SHIFT;

@@ -18,6 +18,12 @@ public final class EntryKey {
   public static final int MAX_ROOT_KEY_BYTES = 0xFFFF;
   public static final int MAX_SUFFIX_BYTES = 1 << 24;
   public static final int TIME_DOMAIN_COUNT = 2;
+
+  /** The first bytes of the keys of list parts. No UTF-8 text has them. */
+  public static final byte DIRECTORY_MARKER = (byte) 0xFF;
+
+  public static final byte CHUNK_MARKER = (byte) 0xFE;
+
   static final int CHILD_TRAILER_BYTES = 4;
   public static final int MAX_BYTES = MAX_ROOT_KEY_BYTES + MAX_SUFFIX_BYTES + CHILD_TRAILER_BYTES;
 
@@ -140,6 +146,15 @@ public final class EntryKey {
   boolean ownsTimer(long entry) {
     return Entry.getKeyLength(entry) == length + Long.BYTES + CHILD_TRAILER_BYTES
         && equalsBytesAt(schema.getShape(Entry.TIMER).getKeyAddress(entry));
+  }
+
+  /** Returns whether this is the key of a root entry that belongs to the prefix of a list. */
+  public boolean isListPart() {
+    return kind == Entry.ROOT && length > 0 && isListPartMarker(array[offset]);
+  }
+
+  static boolean isListPartMarker(byte firstByte) {
+    return (firstByte & CHUNK_MARKER) == CHUNK_MARKER;
   }
 
   /** Returns a root key as a string. */

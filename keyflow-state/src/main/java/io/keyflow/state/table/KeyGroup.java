@@ -42,6 +42,7 @@ public final class KeyGroup {
   private @Nullable StubTable stubs;
   private volatile List<MapEntryListener> mapListeners = List.of();
   private int keyCount;
+  private int listPartCount;
   private long versionFloor;
   private long oldestTimestamp = Long.MAX_VALUE;
   private volatile long maxExpiredTimestamp = Long.MAX_VALUE;
@@ -188,7 +189,7 @@ public final class KeyGroup {
     if (oldEntry == Memory.NULL) {
       reserveEntries(1);
       index.insertEntry(key.getHash(), entry);
-      keyCount++;
+      countRootEntries(key, 1);
       updateEntryBytes();
     } else {
       Entry.copyMarks(oldEntry, entry);
@@ -228,7 +229,7 @@ public final class KeyGroup {
         if (hasMapEntries(entry)) {
           throw new IllegalStateException("Cannot remove a key that still has map entries");
         }
-        keyCount--;
+        countRootEntries(key, -1);
       }
       case Entry.MAP_ENTRY -> {
         notifyMapListeners(entry, true);
@@ -457,6 +458,11 @@ public final class KeyGroup {
     return keyCount;
   }
 
+  /** Returns whether any list has a prefix in segments. Readers may call this. */
+  public boolean hasListParts() {
+    return listPartCount > 0;
+  }
+
   public int getEntryCount() {
     return index.getSize();
   }
@@ -500,6 +506,7 @@ public final class KeyGroup {
     entryBytes = 0;
     heldIndex = null;
     keyCount = 0;
+    listPartCount = 0;
     versionFloor = 0;
     oldestTimestamp = Long.MAX_VALUE;
     dirtyBytes = 0;
@@ -530,7 +537,7 @@ public final class KeyGroup {
     reserveEntries(1);
     long entry = EntryAllocation.allocateEntry(arena, Memory.NULL, change);
     switch (key.getKind()) {
-      case Entry.ROOT -> keyCount++;
+      case Entry.ROOT -> countRootEntries(key, 1);
       case Entry.MAP_ENTRY -> linkMapEntry(entry, key);
       case Entry.HELD -> {
         heldIndex = requireNonNullElseGet(heldIndex, HeldIndex::new);
@@ -561,6 +568,14 @@ public final class KeyGroup {
     map.unlinkEntry(rootEntry, entry);
     if (map.isSorted()) {
       requireNonNull(sortedIndex).removeEntry(map, rootEntry, entry);
+    }
+  }
+
+  private void countRootEntries(EntryKey key, int change) {
+    if (key.isListPart()) {
+      listPartCount += change;
+    } else {
+      keyCount += change;
     }
   }
 

@@ -52,7 +52,8 @@ public final class StubTable {
   private final Map<SegmentId, Segment> segmentsById = new HashMap<>();
   private final BitSet usedIndexes = new BitSet();
   private @Nullable Segment[] segments = new Segment[0];
-  private int stubCount;
+  private int coldKeyCount;
+  private boolean hasUnexaminedSegments;
   private long segmentBytes;
   private long liveBytes;
 
@@ -60,8 +61,9 @@ public final class StubTable {
     this.keyGroup = keyGroup;
   }
 
-  public int getStubCount() {
-    return stubCount;
+  /** Returns the number of stubs, without those of list chunks. */
+  public int getColdKeyCount() {
+    return coldKeyCount;
   }
 
   /** Returns the memory of the stubs. */
@@ -71,6 +73,15 @@ public final class StubTable {
 
   public int getSegmentCount() {
     return segmentsById.size();
+  }
+
+  /** Returns whether a segment has been added since {@link #markSegmentsExamined}. */
+  public boolean hasUnexaminedSegments() {
+    return hasUnexaminedSegments;
+  }
+
+  public void markSegmentsExamined() {
+    hasUnexaminedSegments = false;
   }
 
   public long getSegmentBytes() {
@@ -130,7 +141,7 @@ public final class StubTable {
     long entry = arena.allocateEntry(computeStubBytes(key.getLength()));
     Entry.writeStubKey(entry, key);
     setStub(entry, stub, location);
-    stubCount++;
+    coldKeyCount += key.isListPart() ? 0 : 1;
     return entry;
   }
 
@@ -143,7 +154,7 @@ public final class StubTable {
   /** Ends the stub's reference to its segment. The caller frees the entry. */
   void removeStub(long stubEntry) {
     removeReference(getLocation(stubEntry));
-    stubCount--;
+    coldKeyCount -= Entry.isKey(stubEntry) ? 1 : 0;
   }
 
   private long addReference(Stub stub) {
@@ -174,6 +185,7 @@ public final class StubTable {
     var segment = new Segment(stub.segment(), stub.segmentBytes(), index);
     segments[index] = segment;
     usedIndexes.set(index);
+    hasUnexaminedSegments = true;
     segmentsById.put(segment.id, segment);
     segmentBytes += segment.sizeBytes;
     return segment;

@@ -94,7 +94,7 @@ class ColdKeysTest {
     test.offloadAllKeys();
 
     KeyReader reader = test.store.createReader();
-    reader.setColdRecord(record);
+    reader.addColdRecord(record);
 
     assertThat(getColdKeys().loadKey(record)).isFalse();
     assertThat(reader.readKey(0, record.getKey(), 0, 3, () -> {})).isEqualTo(KeyReader.Result.COLD);

@@ -18,13 +18,20 @@ final class RandomEvents {
   private final List<TestStore> stores;
   private final IntFunction<TestStore> ownerByKeyGroup;
   private final Random random;
+  private final int listReadInterval;
   private final List<String> keys;
   private final Map<TestStore, KeyReader> readers = new HashMap<>();
   private final Map<String, Long> versionsInAttempt = new HashMap<>();
   private StateModel model = new StateModel(Map.of(), Set.of(), 0);
   private long nowMillis;
 
-  RandomEvents(List<TestStore> stores, IntFunction<TestStore> ownerByKeyGroup, Random random) {
+  /** One in {@code listReadInterval} transactions reads the whole state after its writes. */
+  RandomEvents(
+      List<TestStore> stores,
+      IntFunction<TestStore> ownerByKeyGroup,
+      Random random,
+      int listReadInterval) {
+    this.listReadInterval = listReadInterval;
     this.stores = stores;
     this.ownerByKeyGroup = ownerByKeyGroup;
     this.random = random;
@@ -92,7 +99,15 @@ final class RandomEvents {
     KeyModel state = previous.state().createCopy();
     KeyTransaction transaction = getOwner(key).beginTransaction(key);
     IntStream.range(0, 1 + random.nextInt(3)).forEach(_ -> applyWrite(transaction, state));
-    assertThat(KeyModel.readFrom(transaction)).isEqualTo(state);
+    assertThat(transaction.getElementCount(TestStore.LIST)).isEqualTo(state.list().size());
+    if (listReadInterval == 1 || random.nextInt(listReadInterval) == 0) {
+      try {
+        assertThat(KeyModel.readFrom(transaction)).isEqualTo(state);
+      } catch (ColdKeyException _) {
+        assertThat(transaction.awaitMissingState()).isTrue();
+        return; // The key's next transaction loads the list.
+      }
+    }
     if (random.nextInt(20) == 0) {
       return; // As if user code had thrown.
     }

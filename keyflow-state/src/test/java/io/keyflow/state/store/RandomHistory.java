@@ -78,10 +78,12 @@ final class RandomHistory implements AutoCloseable {
     hasLogLimit = random.nextInt(3) == 0;
     long limitBytes = hasLogLimit ? 1L << random.nextInt(19) : Long.MAX_VALUE;
     interleavesSnapshotSteps = random.nextBoolean();
+    StateLimits limits =
+        hasColdKeys ? TestStore.createLimits(1 << random.nextInt(3, 14)) : StateLimits.DEFAULT;
     stores =
         List.of(
-            new TestStore(TestStore.LAYOUT, keyGroupCount, limitBytes),
-            new TestStore(TestStore.LAYOUT, keyGroupCount, limitBytes));
+            new TestStore(TestStore.LAYOUT, keyGroupCount, limitBytes, limits),
+            new TestStore(TestStore.LAYOUT, keyGroupCount, limitBytes, limits));
     stores.forEach(test -> test.segments = segments);
     owners = new TestStore[keyGroupCount];
     for (int keyGroup = 0; keyGroup < keyGroupCount; keyGroup++) {
@@ -90,7 +92,12 @@ final class RandomHistory implements AutoCloseable {
       holdings.add(new Holding(owners[keyGroup], keyGroup, 0, Long.MAX_VALUE));
     }
     hasCheckpointLog = random.nextInt(4) > 0;
-    events = new RandomEvents(stores, keyGroup -> owners[keyGroup], random);
+    events =
+        new RandomEvents(
+            stores,
+            keyGroup -> owners[keyGroup],
+            random,
+            hasColdKeys && random.nextBoolean() ? 40 : 1);
     recordBarrier();
   }
 

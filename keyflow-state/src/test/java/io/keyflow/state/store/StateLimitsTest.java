@@ -30,7 +30,8 @@ class StateLimitsTest {
               StateLayout.NO_TTL),
           1,
           Long.MAX_VALUE,
-          new StateLimits(MAX_CALL_BYTES, MAX_KEY_GROUP_BYTES));
+          new StateLimits(
+              MAX_CALL_BYTES, MAX_KEY_GROUP_BYTES, StateLimits.DEFAULT.minSpillBytes()));
 
   @AfterEach
   void closeStore() {

@@ -67,6 +67,11 @@ final class TestStore implements AutoCloseable {
     recoverState();
   }
 
+  static StateLimits createLimits(int minSpillBytes) {
+    return new StateLimits(
+        StateLimits.DEFAULT.maxCallBytes(), StateLimits.DEFAULT.maxKeyGroupBytes(), minSpillBytes);
+  }
+
   void takeOver(StateLayout layout) {
     factory = factory.createSuccessor(layout);
     store = factory.takeOver(store);
@@ -90,12 +95,12 @@ final class TestStore implements AutoCloseable {
                 store.computeKeyHash(bytes, 0, bytes.length));
     ColdAddress address = beginWithoutLoad(key).getColdAddress();
     assertThat(address).isEqualTo(predicted);
-    if (address == null) {
-      return store.getTransaction();
+    while (address != null) {
+      assertThat(store.getColdKeys().hasColdKeys()).isTrue();
+      assertThat(store.getColdKeys().loadKey(segments.readRecord(address))).isTrue();
+      address = beginWithoutLoad(key).getColdAddress();
     }
-    assertThat(store.getColdKeys().hasColdKeys()).isTrue();
-    assertThat(store.getColdKeys().loadKey(segments.readRecord(address))).isTrue();
-    return beginWithoutLoad(key);
+    return store.getTransaction();
   }
 
   KeyTransaction beginWithoutLoad(String key) {
@@ -130,10 +135,12 @@ final class TestStore implements AutoCloseable {
   KeyReader.Result runRead(KeyReader reader, Supplier<KeyReader.Result> read) {
     KeyReader.Result result = read.get();
     while (result == KeyReader.Result.COLD) {
-      reader.setColdRecord(segments.readRecord(reader.getColdAddress()));
+      for (ColdAddress address : reader.getMissingRecords().addresses()) {
+        reader.addColdRecord(segments.readRecord(address));
+      }
       result = read.get();
-      reader.setColdRecord(null);
     }
+    reader.clearColdRecords();
     return result;
   }
 

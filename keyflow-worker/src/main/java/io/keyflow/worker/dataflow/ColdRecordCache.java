@@ -1,11 +1,15 @@
 package io.keyflow.worker.dataflow;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.stream.Gatherers.windowFixed;
 
 import io.keyflow.state.cold.ColdAddress;
 import io.keyflow.state.cold.ColdRecord;
+import io.keyflow.state.cold.MissingRecords;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.SequencedMap;
 import java.util.concurrent.CompletableFuture;
@@ -24,20 +28,67 @@ public final class ColdRecordCache {
   /** The objects of one entry. This also bounds the number of loads. */
   private static final int ENTRY_OVERHEAD_BYTES = 1024;
 
+  /** The records that one read loads at a time. */
+  private static final int WINDOW_SIZE = 32;
+
   private final Function<ColdAddress, CompletableFuture<ColdRecord>> recordReader;
   private final Map<ColdAddress, CompletableFuture<ColdRecord>> loads = new HashMap<>();
   private final SequencedMap<ColdAddress, ColdRecord> records = new LinkedHashMap<>();
   private long loadingBytes;
   private long cachedBytes;
 
+  /** The size of the records of the reads that are loading several. */
+  private long collectedBytes;
+
   ColdRecordCache(Function<ColdAddress, CompletableFuture<ColdRecord>> recordReader) {
     this.recordReader = recordReader;
   }
 
   /**
+   * Like {@link #loadRecord}, for all records of one read. They are the latest in the cache when
+   * the result completes, also if they exceed its limit together.
+   */
+  public CompletableFuture<List<ColdRecord>> loadRecords(MissingRecords missing) {
+    List<ColdAddress> addresses = missing.addresses();
+    if (addresses.size() == 1) {
+      return loadRecord(addresses.getFirst()).thenApply(List::of);
+    }
+    synchronized (this) {
+      if (addresses.stream().allMatch(records::containsKey)) {
+        return CompletableFuture.completedFuture(
+            addresses.stream().map(address -> requireNonNull(records.get(address))).toList());
+      }
+      if (collectedBytes >= MAX_LOADING_BYTES) {
+        return createRejection();
+      }
+      collectedBytes += missing.sizeBytes();
+    }
+    var loaded = new ArrayList<ColdRecord>();
+    CompletableFuture<?> previousLoads = CompletableFuture.completedFuture(loaded);
+    for (List<ColdAddress> window : addresses.stream().gather(windowFixed(WINDOW_SIZE)).toList()) {
+      previousLoads = previousLoads.thenCompose(_ -> loadWindow(window, loaded));
+    }
+    return previousLoads
+        .whenComplete((_, _) -> finishCollection(missing, loaded))
+        .thenApply(_ -> loaded);
+  }
+
+  private CompletableFuture<?> loadWindow(List<ColdAddress> addresses, List<ColdRecord> output) {
+    List<CompletableFuture<ColdRecord>> window = addresses.stream().map(this::loadRecord).toList();
+    return CompletableFuture.allOf(window.toArray(CompletableFuture<?>[]::new))
+        .thenRun(() -> window.forEach(load -> output.add(load.resultNow())));
+  }
+
+  private synchronized void finishCollection(MissingRecords missing, List<ColdRecord> loaded) {
+    collectedBytes -= missing.sizeBytes();
+    evictRecords();
+    loaded.forEach(this::addRecord);
+  }
+
+  /**
    * Returns the record. The result fails if it is unreadable, or too many loads are in progress.
    */
-  public CompletableFuture<ColdRecord> loadRecord(ColdAddress address) {
+  CompletableFuture<ColdRecord> loadRecord(ColdAddress address) {
     var load = new CompletableFuture<ColdRecord>();
     synchronized (this) {
       ColdRecord record = records.get(address);
@@ -50,8 +101,7 @@ public final class ColdRecordCache {
         return started;
       }
       if (loadingBytes >= MAX_LOADING_BYTES) {
-        return CompletableFuture.failedFuture(
-            new RejectedExecutionException("Too many reads of cold keys are in progress"));
+        return createRejection();
       }
       loads.put(address, load);
       loadingBytes += address.length() + ENTRY_OVERHEAD_BYTES;
@@ -78,11 +128,25 @@ public final class ColdRecordCache {
       return;
     }
     // The new record is not counted yet, so a large one displaces no record before its first use.
+    evictRecords();
+    addRecord(record);
+  }
+
+  private void evictRecords() {
     while (cachedBytes > MAX_CACHED_BYTES) {
       cachedBytes -= measureRecord(records.sequencedValues().removeFirst());
     }
-    records.put(address, record);
-    cachedBytes += measureRecord(record);
+  }
+
+  private void addRecord(ColdRecord record) {
+    if (records.putLast(record.getAddress(), record) == null) {
+      cachedBytes += measureRecord(record);
+    }
+  }
+
+  private static <T> CompletableFuture<T> createRejection() {
+    return CompletableFuture.failedFuture(
+        new RejectedExecutionException("Too many reads of cold keys are in progress"));
   }
 
   private static long measureRecord(ColdRecord record) {

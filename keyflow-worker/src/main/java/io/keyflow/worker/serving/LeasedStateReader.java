@@ -15,8 +15,8 @@ import io.keyflow.query.backend.ReadSizeExceededException;
 import io.keyflow.query.execution.ReadLimits;
 import io.keyflow.routing.InputPosition;
 import io.keyflow.state.UnsavedChange;
-import io.keyflow.state.cold.ColdAddress;
 import io.keyflow.state.cold.ColdRecord;
+import io.keyflow.state.cold.MissingRecords;
 import io.keyflow.worker.serving.ServingState.Ownership;
 import io.keyflow.worker.shuffle.TaskPartitioner;
 import io.keyflow.worker.task.keyed.AppliedOffsets;
@@ -234,25 +234,23 @@ final class LeasedStateReader implements BackendReader {
           reader.readPage(route.indexInStage, keyGroup, key, keyLength, options.parameters());
       while (outcome == ViewReader.Result.COLD) {
         // The second read validates the stub again, which a compaction may have changed.
-        reader.setColdRecord(getColdRecord(route, reader.getColdAddress()));
-        try {
-          outcome =
-              reader.readPage(route.indexInStage, keyGroup, key, keyLength, options.parameters());
-        } finally {
-          reader.setColdRecord(null);
-        }
+        getColdRecords(route, reader.getMissingRecords()).forEach(reader::addColdRecord);
+        outcome =
+            reader.readPage(route.indexInStage, keyGroup, key, keyLength, options.parameters());
       }
       return outcome;
     } catch (InvalidParameterException e) {
       throw new InvalidReadException(String.valueOf(e.getMessage()));
     } finally {
+      reader.clearColdRecords();
       thread.setContextClassLoader(previous);
     }
   }
 
   /** No read waits for I/O on its thread (K11). */
-  private static ColdRecord getColdRecord(ViewRoute route, ColdAddress address) {
-    CompletableFuture<ColdRecord> load = route.views.stages().getColdRecords().loadRecord(address);
+  private static List<ColdRecord> getColdRecords(ViewRoute route, MissingRecords missing) {
+    CompletableFuture<List<ColdRecord>> load =
+        route.views.stages().getColdRecords().loadRecords(missing);
     if (load.state() != Future.State.SUCCESS) {
       throw new ReadPendingException(load);
     }

@@ -24,8 +24,8 @@ import io.keyflow.protocol.manifest.SplitPosition;
 import io.keyflow.protocol.rejected.Resubmission;
 import io.keyflow.state.DetachedKeyGroup;
 import io.keyflow.state.UnsavedChange;
-import io.keyflow.state.cold.ColdAddress;
 import io.keyflow.state.cold.ColdRecord;
+import io.keyflow.state.cold.MissingRecords;
 import io.keyflow.worker.backup.Backups;
 import io.keyflow.worker.backup.LogParts;
 import io.keyflow.worker.dataflow.CatchUpSample;
@@ -141,12 +141,15 @@ final class FakeDataflow implements Dataflow, JobStages {
       }
 
       @Override
-      public ColdAddress getColdAddress() {
+      public MissingRecords getMissingRecords() {
         throw new UnsupportedOperationException();
       }
 
       @Override
-      public void setColdRecord(ColdRecord record) {}
+      public void addColdRecord(ColdRecord record) {}
+
+      @Override
+      public void clearColdRecords() {}
 
       @Override
       public UnsavedChange findUnsavedChange() {
