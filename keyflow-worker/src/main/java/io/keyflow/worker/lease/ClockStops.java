@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Finds the periods in which this machine's clock was stopped, from the coordinators' uptimes in
@@ -38,6 +39,12 @@ public final class ClockStops {
           ? uptimeNanos - earlier.uptimeNanos
           : Math.max(uptimeNanos, TimeUnit.MILLISECONDS.toNanos(wallMillis - earlier.wallMillis));
     }
+
+    /** Estimates, by the wall clocks, what the coordinator of {@code later} would have read. */
+    Reading convertToCoordinatorOf(Reading later) {
+      long elapsedNanos = TimeUnit.MILLISECONDS.toNanos(later.wallMillis - wallMillis);
+      return new Reading(sequence, requestNanos, later.processId, later.uptimeNanos - elapsedNanos, wallMillis, replyNanos);
+    }
   }
 
   /**
@@ -59,6 +66,7 @@ public final class ClockStops {
 
   private final Map<String, List<Stop>> stopsByCoordinator = new ConcurrentHashMap<>();
   private volatile long lastAffectedNanos = Long.MIN_VALUE;
+  private @Nullable Reading latestReading;
 
   /** Expects no further reading from any other coordinator. The stops that it has shown remain. */
   void retainCoordinators(List<String> names) {
@@ -68,9 +76,12 @@ public final class ClockStops {
   }
 
   void addReading(String coordinator, Reading reading) {
-    Reading previous = readingsByCoordinator.getOrDefault(coordinator, reading);
+    Reading previous = findPreviousReading(coordinator, reading);
     if (reading.sequence() < previous.sequence()) {
       return;
+    }
+    if (latestReading == null || reading.sequence() > latestReading.sequence()) {
+      latestReading = reading;
     }
     boolean isFirstReading = readingsByCoordinator.put(coordinator, reading) == null;
     if (isFirstReading || reading.processId() != previous.processId()) {
@@ -84,6 +95,17 @@ public final class ClockStops {
     if (!restartsByCoordinator.isEmpty() && !restartsByCoordinator.containsKey(coordinator)) {
       withdrawRestartsBefore(reading.sequence());
     }
+  }
+
+  /** A new voter counts as a restart, because it may have replaced all others during a stop. */
+  private Reading findPreviousReading(String coordinator, Reading reading) {
+    Reading previous = readingsByCoordinator.get(coordinator);
+    if (previous != null) {
+      return previous;
+    }
+    return latestReading != null && latestReading.sequence() < reading.sequence()
+        ? latestReading.convertToCoordinatorOf(reading)
+        : reading;
   }
 
   /**

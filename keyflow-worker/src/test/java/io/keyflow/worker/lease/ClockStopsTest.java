@@ -80,6 +80,19 @@ class ClockStopsTest {
     assertThat(stops.sumStopsSince(0)).isEqualTo(SECONDS.toNanos(7));
   }
 
+  /** Q3. All voters are replaced during a stop of 7 s, by ones that have run for long. */
+  @ParameterizedTest
+  @ValueSource(strings = {"d", "d e"})
+  void countsAStopDuringWhichAllVotersAreReplaced(String names) {
+    ClockStops stops = createStopsOfThreeCoordinators();
+    List<String> voters = List.of(names.split(" ", -1));
+
+    stops.retainCoordinators(voters);
+    voters.forEach(name -> stops.addReading(name, createReading(2, 5, 1000, 9)));
+
+    assertThat(stops.sumStopsSince(0)).isEqualTo(SECONDS.toNanos(7));
+  }
+
   /** Both restarts answer the same heartbeat, as after a pause of this process. */
   @Test
   void withdrawsTheWallClocksOfTwoRestartsOnceAnUptimeCoversThem() {
