@@ -34,6 +34,7 @@ public final class SimulatedStore implements CheckpointStore {
   private final FaultPeriod fullDisk;
   private final FaultPeriod intermittentErrors;
   private final FaultPeriod stall;
+  private final FaultPeriod uploadStall;
   private Consumer<String> deletionListener = _ -> {};
   private Consumer<String> readListener = _ -> {};
   private Consumer<String> writeListener = _ -> {};
@@ -60,6 +61,7 @@ public final class SimulatedStore implements CheckpointStore {
     this.fullDisk = new FaultPeriod(events);
     this.intermittentErrors = new FaultPeriod(events);
     this.stall = new FaultPeriod(events);
+    this.uploadStall = new FaultPeriod(events);
   }
 
   /** Returns a view of the same objects that this store's faults do not affect. */
@@ -119,11 +121,12 @@ public final class SimulatedStore implements CheckpointStore {
   }
 
   /**
-   * Delays each request until {@code duration} from now, with progress in every second. Unlike with
-   * {@link #setUploadDuration(Duration)}, the uploads of several views progress at the same time.
+   * Delays the next upload until {@code duration} from now, with progress in every second. Unlike
+   * with {@link #setUploadDuration(Duration)}, the uploads of several views progress at the same
+   * time.
    */
-  public void delayRequestsWithProgress(Duration duration) {
-    stall.activateFor(duration);
+  public void delayUploadWithProgress(Duration duration) {
+    uploadStall.activateFor(duration);
     for (long seconds = 1; seconds <= duration.toSeconds(); seconds++) {
       events.schedule(Duration.ofSeconds(seconds), () -> writtenBytes++);
     }
@@ -165,6 +168,7 @@ public final class SimulatedStore implements CheckpointStore {
 
       @Override
       public void commit() throws IOException {
+        uploadStall.suspendCaller();
         startRequest();
         for (long seconds = name.endsWith(slowNameSuffix) ? uploadDuration.toSeconds() : 0;
             seconds > 0;

@@ -172,6 +172,7 @@ class FallbackScenarioTest extends SimulationScenario {
   private void startAheadOfDurableCheckpoint(boolean hasLog, Map<String, String> settings) {
     startCluster(6, 1, configureLog(hasLog, settings));
     runForSeconds(6);
+    waitUntilAheadOfDurableCheckpoint();
   }
 
   private void killOwnerAndBackup() {

@@ -184,6 +184,7 @@ class PausedWorkerScenarioTest extends SimulationScenario {
   void waitsForPausedCopiesThatIncludeTheReaderOfADeletedSplit(boolean hasLog) {
     startCluster(6, 1, configureLog(hasLog, Map.of()));
     runForSeconds(6);
+    waitUntilAheadOfDurableCheckpoint();
     cluster.getSource().hideFirstSplit();
 
     pauseOwnerAndBackup();

@@ -148,6 +148,7 @@ class ReplicationScenarioTest extends SimulationScenario {
   @Test
   void uploadBecomesDurableAfterAPromotionWithTheLostWorkersOutput() {
     startProtectedCluster(4);
+    waitUntilAheadOfDurableCheckpoint();
     CompletableFuture<PinnedCheckpoint> checkpoint = takeCheckpointWithDelayedCompletion();
 
     getWorker(0).getProcess().killProcess();
@@ -259,6 +260,7 @@ class ReplicationScenarioTest extends SimulationScenario {
   @Test
   void fallsBackIfABackupLacksACopyThatTheLogLists() {
     startProtectedCluster(4);
+    waitUntilAheadOfDurableCheckpoint();
     long durableId = getLatestCheckpointId();
     SimulatedWorker backup = getFirstBackup(getWorker(0));
     getWorker(0).getProcess().loseMachine();

@@ -99,6 +99,18 @@ abstract class SimulationScenario {
         () -> MetadataQueries.getLatestSnapshotId(cluster.getMetadata()).isAfter(previousId));
   }
 
+  /**
+   * Waits until a replicated checkpoint is newer than the durable one, and no upload is pending.
+   */
+  void waitUntilAheadOfDurableCheckpoint() {
+    driver.waitUntil(
+        () -> "a replicated checkpoint after the durable one",
+        () ->
+            cluster.getMetadata().getReplicatedCheckpoint().getCheckpointId()
+                    > getLatestCheckpointId()
+                && cluster.getMetadata().getPendingCheckpointId() == 0);
+  }
+
   SimulatedWorker getWorker(int index) {
     return cluster.getWorkers().get(index);
   }

@@ -146,7 +146,7 @@ class SlowStoreScenarioTest extends SimulationScenario {
   private long startSlowUploads(List<SimulatedWorker> workers, int seconds) {
     driver.waitForCheckpoint();
     for (SimulatedWorker worker : workers) {
-      worker.getStore().delayRequestsWithProgress(Duration.ofSeconds(seconds));
+      worker.getStore().delayUploadWithProgress(Duration.ofSeconds(seconds));
     }
     return getLatestCheckpointId();
   }

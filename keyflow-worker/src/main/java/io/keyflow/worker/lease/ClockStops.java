@@ -43,7 +43,13 @@ public final class ClockStops {
     /** Estimates, by the wall clocks, what the coordinator of {@code later} would have read. */
     Reading convertToCoordinatorOf(Reading later) {
       long elapsedNanos = TimeUnit.MILLISECONDS.toNanos(later.wallMillis - wallMillis);
-      return new Reading(sequence, requestNanos, later.processId, later.uptimeNanos - elapsedNanos, wallMillis, replyNanos);
+      return new Reading(
+          sequence,
+          requestNanos,
+          later.processId,
+          later.uptimeNanos - elapsedNanos,
+          wallMillis,
+          replyNanos);
     }
   }
 

@@ -7,6 +7,7 @@ import io.keyflow.protocol.metadata.ClusterMetadata;
 import io.keyflow.protocol.metadata.CompletedCheckpoint;
 import io.keyflow.tests.simulation.cluster.ClusterSpec;
 import io.keyflow.tests.simulation.cluster.SimulatedCluster;
+import io.keyflow.tests.simulation.workload.CountingJob;
 import io.keyflow.tests.simulation.workload.JobShape;
 import io.keyflow.testsupport.runtime.EventQueue;
 import java.util.Map;
@@ -34,6 +35,7 @@ class AnswerCheckerTest {
           .addSplitsBuilder()
           .setNextOffset(30)
           .getIdBuilder()
+          .setSource(CountingJob.SOURCE)
           .setSplit("0");
       checker.recordCommit(replicated.build(), createContent(20));
 

@@ -3,6 +3,7 @@ package io.keyflow.tests.simulation.cluster;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.keyflow.api.JobBuilder;
+import io.keyflow.api.connector.Source;
 import io.keyflow.api.graph.JobGraph;
 import io.keyflow.checkpoint.JobJars;
 import io.keyflow.operators.view.KeyHeldException;
@@ -40,6 +41,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.function.Consumer;
 import tools.jackson.databind.json.JsonMapper;
 
@@ -441,16 +443,14 @@ public final class SimulatedWorker {
                 },
                 cluster.getEvents()::getWallMillis));
     loadedJobCount++;
+    Map<String, Source> sources = new TreeMap<>();
+    sources.put(CountingJob.SOURCE, cluster.getSource().createNodeView(sourceOutage));
+    if (revision.readsHistory()) {
+      sources.put(
+          CountingJob.HISTORY_SOURCE, cluster.getHistorySource().createNodeView(sourceOutage));
+    }
     return new WorkerJob(
-        graph,
-        fingerprint,
-        Map.of(
-            CountingJob.SOURCE,
-            cluster.getSource().createNodeView(sourceOutage),
-            CountingJob.HISTORY_SOURCE,
-            cluster.getHistorySource().createNodeView(sourceOutage)),
-        ClassLoader.getSystemClassLoader(),
-        () -> loadedJobCount--);
+        graph, fingerprint, sources, ClassLoader.getSystemClassLoader(), () -> loadedJobCount--);
   }
 
   private void exhaustHeapIf(boolean condition) {
