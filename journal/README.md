@@ -44,6 +44,7 @@ Each bug of 0.2.0 has a file of its own, which the table omits: `bug-NNN-*.md` b
 | | [aot-cache](aot-cache.md) | Compilation in many small workers, and `keyflow train` |
 | | [memory-limit](memory-limit.md) | The default limit, pausing the input, and records in flight |
 | | [state-on-disk](state-on-disk.md) | Segments in the store before their stubs, loads that block no thread, and when keys move |
+| | [cold-keys](cold-keys.md) | Stubs, records and long lists: their size, and the cost of each move |
 | | [shuffle](shuffle.md) | Channels, credit, barrier alignment and copies |
 | | [gateway-exchange](gateway-exchange.md) | One link per pair of machines, against the grid |
 | | [exchange-rounds](exchange-rounds.md) | Pipelined hops, and tasks on the exchange thread |
