@@ -22,6 +22,7 @@ Each bug of 0.2.0 has a file of its own, which the table omits: `bug-NNN-*.md` b
 | | [cost-per-scan](cost-per-scan.md) | The CPU time of a scan in 0.3.0: batching, Avro, allocation, and what remains |
 | | [dense-with-backups](dense-with-backups.md) | The CPU time, memory and query latency of large workers, and 0.2.0 against c92d8e4 |
 | | [attempt-preview](attempt-preview.md) | Preparing a recovery on a suspicion, and queries that wait for it |
+| | [waiting-reads](waiting-reads.md) | Reads after a position, saved reads, and large reads that do not pause their task |
 | | [waiting-keys](waiting-keys.md) | Answering unchanged keys, the end of a replay, and one busy partition |
 | | [large-clusters](large-clusters.md) | The costs that grow with the workers, up to 4,000 in the simulation |
 | | [disk-cache](disk-cache.md) | Checkpoint blocks and undo records on the workers' disks |

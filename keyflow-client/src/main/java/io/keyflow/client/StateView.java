@@ -97,8 +97,14 @@ public final class StateView<T> {
    * Passes the answer for {@code key} to {@code listener}, now and after each change, until the
    * subscription or the client is closed. It follows the key across moves and recoveries. A
    * listener that is slower than the changes receives the latest one.
+   *
+   * @throws IllegalStateException if this view is the result of {@code after} or {@link #saved}
    */
   public Subscription subscribe(String key, AnswerListener<T> listener) {
+    if (!selector.listConditions().isEmpty()) {
+      throw new IllegalStateException(
+          "A subscription follows the live state, so it cannot have " + selector.listConditions());
+    }
     var subscription =
         new ViewSubscription<>(
             key, valueDecoder, Objects.requireNonNull(listener, "listener must not be null"));
@@ -166,9 +172,14 @@ public final class StateView<T> {
 
           @Override
           public void onTimeout(String cause) {
+            List<String> conditions = selector.listConditions();
             result.completeExceptionally(
                 new QueryTimeoutException(
-                    "No answer within " + timeout.toMillis() + " ms: " + cause));
+                    "No answer within "
+                        + timeout.toMillis()
+                        + " ms: "
+                        + cause
+                        + (conditions.isEmpty() ? "" : " " + conditions)));
           }
 
           @Override

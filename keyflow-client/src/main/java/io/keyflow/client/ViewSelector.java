@@ -41,6 +41,14 @@ record ViewSelector(String nameAndCursor, List<String> options) {
     return new ViewSelector(nameAndCursor, extended);
   }
 
+  /** Returns the options for which a read waits. */
+  List<String> listConditions() {
+    return options.stream()
+        .filter(option -> option.startsWith("after=") || option.equals("isolation=saved"))
+        .map(option -> option.replace("%3A", ":"))
+        .toList();
+  }
+
   @Override
   public String toString() {
     return options.isEmpty() ? nameAndCursor : nameAndCursor + "?" + String.join("&", options);

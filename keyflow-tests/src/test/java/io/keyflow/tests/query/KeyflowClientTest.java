@@ -82,11 +82,13 @@ class KeyflowClientTest {
   void retriesAWaitUntilItsOwnTimeoutAndNamesTheCondition() {
     List.of(first, second).forEach(node -> new FakeWait(node, "w"));
     view.getAll(KEYS);
-    StateView<Length> saved = view.saved().withParameter("timeout_ms", "0");
+    StateView<Length> saved = view.after("scans", 3, 17).saved().withParameter("timeout_ms", "0");
 
     assertThatThrownBy(() -> saved.get("w", Duration.ofSeconds(2)))
         .isInstanceOf(QueryTimeoutException.class)
-        .hasMessageContaining("the test's condition");
+        .hasMessageContainingAll("the test's condition", "after=scans:3:17");
+    assertThatThrownBy(() -> saved.subscribe("w", _ -> {}))
+        .isInstanceOf(IllegalStateException.class);
   }
 
   @Test

@@ -17,15 +17,19 @@ import org.junit.jupiter.api.Test;
 /** Reads after a position (Q5) and saved reads (Q6) under random faults. */
 class ConditionalReadSimulationTest {
   private static final long FIRST_SEED = 500_000_000;
-  private static final long FIRST_DEPLOYMENT_SEED =
-      RandomSimulation.FIRST_DEPLOYMENT_SEED + FIRST_SEED;
+
+  /** The seeds of the plain job, of deployments and of cold keys, which take turns. */
+  private static final long[] RANGE_STARTS = {
+    0, 0, RandomSimulation.FIRST_DEPLOYMENT_SEED, RandomSimulation.FIRST_COLD_SEED
+  };
+
   private static final int SEED_COUNT = Integer.getInteger("seed.count", 120);
 
   private final Map<ConditionalReader.Case, Long> caseCounts = new ConcurrentHashMap<>();
 
   @Test
   @Tag("long")
-  void keepsBothPromisesUnderRandomFaultsAndDeployments() {
+  void keepsBothPromisesUnderRandomFaults() {
     Queue<String> failures = new ConcurrentLinkedQueue<>();
 
     LongStream.range(0, SEED_COUNT)
@@ -33,7 +37,9 @@ class ConditionalReadSimulationTest {
         .forEach(
             index -> {
               try {
-                runSeed(index + (index % 4 == 0 ? FIRST_DEPLOYMENT_SEED : FIRST_SEED), _ -> {});
+                runSeed(
+                    RANGE_STARTS[(int) (index % RANGE_STARTS.length)] + FIRST_SEED + index,
+                    _ -> {});
               } catch (AssertionError e) {
                 failures.add(e.getMessage());
               }
