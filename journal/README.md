@@ -46,6 +46,8 @@ Each bug of 0.2.0 has a file of its own, which the table omits: `bug-NNN-*.md` b
 | | [memory-limit](memory-limit.md) | The default limit, pausing the input, and records in flight |
 | | [state-on-disk](state-on-disk.md) | Segments in the store before their stubs, loads that block no thread, and when keys move |
 | | [cold-keys](cold-keys.md) | Stubs, records and long lists: their size, and the cost of each move |
+| | [segment-storage](segment-storage.md) | The disk as a cache of segments, their lists in manifests, and their retention |
+| | [savepoint-import](savepoint-import.md) | Grouping JSON Lines by key group in bounded memory, and positions that a restore resolves |
 | | [shuffle](shuffle.md) | Channels, credit, barrier alignment and copies |
 | | [gateway-exchange](gateway-exchange.md) | One link per pair of machines, against the grid |
 | | [exchange-rounds](exchange-rounds.md) | Pipelined hops, and tasks on the exchange thread |

@@ -44,6 +44,7 @@ final class StoredJsonParser {
       case LIST -> parseList(schema.children().getFirst(), input, output);
       case MAP -> parseMap(schema, input, output);
       case JSON -> encodeAnyValue(readAnyValue(input), output);
+      case DOUBLE, FLOAT -> parseFloatingPoint(schema.kind(), input, output);
       case INT -> parseScalar(Codecs.INT, input, output);
       default -> parseScalar(StoredValues.getScalarCodec(schema.kind()), input, output);
     }
@@ -180,6 +181,23 @@ final class StoredJsonParser {
             .readDocument(text.toByteArray(), number -> parseValue(schema, number, output));
       }
       default -> Codecs.STRING.encode(name, output);
+    }
+  }
+
+  /** JSON has no number for the values that are not finite, so they are rendered as strings. */
+  private static void parseFloatingPoint(Schema.Kind kind, JsonReader input, ByteWriter output) {
+    if (!input.isAtString()) {
+      parseScalar(StoredValues.getScalarCodec(kind), input, output);
+      return;
+    }
+    String text = input.readString();
+    if (!List.of("NaN", "Infinity", "-Infinity").contains(text)) {
+      throw new DecodeException("Expected a number, found the string " + quoteText(text));
+    }
+    if (kind == Schema.Kind.DOUBLE) {
+      Codecs.DOUBLE.encode(Double.valueOf(text), output);
+    } else {
+      Codecs.of(Float.class).encode(Float.valueOf(text), output);
     }
   }
 

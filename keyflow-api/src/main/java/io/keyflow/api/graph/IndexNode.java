@@ -52,6 +52,11 @@ public record IndexNode<S, V>(
     return stageOrStateName.contains(SEPARATOR);
   }
 
+  /** Returns whether {@code stateName} has the form of an index's state, in any job. */
+  public static boolean isGeneratedState(String stateName) {
+    return stateName.startsWith(STATE_PREFIX);
+  }
+
   /** Returns the name of the generated stage that belongs to a generated state. */
   public static String getStageNameOfState(String primaryStageName, String stateName) {
     return primaryStageName + SEPARATOR + stateName.substring(STATE_PREFIX.length());

@@ -8,6 +8,7 @@ import io.keyflow.api.codec.ByteWriter;
 import io.keyflow.api.codec.Codec;
 import io.keyflow.api.codec.DecodeException;
 import io.keyflow.api.codec.JsonReader;
+import io.keyflow.api.codec.Schema;
 import io.keyflow.api.evolution.StoredValues;
 import io.keyflow.api.graph.IndexNode;
 import io.keyflow.api.graph.StageNode;
@@ -19,6 +20,7 @@ import io.keyflow.api.state.ValueStateDescriptor;
 import io.keyflow.api.time.TimeDomain;
 import io.keyflow.routing.KeyGroups;
 import java.nio.ByteBuffer;
+import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
@@ -35,8 +37,8 @@ final class StateLineParser {
   /** In 1973. A smaller timestamp is in seconds, and a TTL would remove its key at once. */
   private static final long MIN_UPDATE_MILLIS = 100_000_000_000L;
 
-  /** In the year 5138. A greater timestamp is in microseconds, and its key would never expire. */
-  private static final long MAX_UPDATE_MILLIS = 1000 * MIN_UPDATE_MILLIS;
+  /** A later timestamp is a mistake, such as microseconds, and its key would not expire. */
+  private static final Duration MAX_UPDATE_LEAD = Duration.ofDays(30);
 
   /** Every JSON library reads this number exactly. */
   private static final long MAX_VERSION = 1L << 53;
@@ -66,15 +68,16 @@ final class StateLineParser {
   Optional<StateLine> parseLine(StateLine.Origin origin, byte[] text) {
     var line = new LineFields();
     elements.reset();
+    checkEncoding(text);
     reader.readDocument(text, input -> parseObject(input, line::parseField));
     if (line.stage == null || line.key == null) {
       throw new DecodeException(
           "Required field '%s' is missing".formatted(line.stage == null ? "stage" : "key"));
     }
+    int stageIndex = findStageIndex(line.stage);
     if (IndexNode.isGeneratedName(line.stage)) {
       return Optional.empty();
     }
-    int stageIndex = findStageIndex(line.stage);
     if (line.areStatesSkipped) {
       reader.readDocument(text, input -> parseObject(input, line::parseSkippedStates));
     }
@@ -88,6 +91,14 @@ final class StateLineParser {
             line.version,
             line.timestamp,
             elements.toByteArray()));
+  }
+
+  /** The parser's message for such a line would show only bytes. */
+  private static void checkEncoding(byte[] text) {
+    if (text.length >= 2
+        && (text[0] == 0 || text[0] == 0x1f || text[0] == -1 || text[0] == -2 || text[1] == 0)) {
+      throw new DecodeException("It is compressed or in UTF-16, expected plain UTF-8");
+    }
   }
 
   private int findStageIndex(String name) {
@@ -104,7 +115,7 @@ final class StateLineParser {
     parseObject(
         states,
         (name, input) -> {
-          if (IndexNode.isGeneratedName(name)) {
+          if (IndexNode.isGeneratedState(name)) {
             input.skipValue();
           } else {
             parseState(stage, findStateIndex(stage, name), input);
@@ -126,10 +137,14 @@ final class StateLineParser {
   }
 
   private void parseState(StageNode<?> stage, int stateIndex, JsonReader input) {
-    if (input.tryReadNull()) {
+    StateDescriptor state = stage.states().get(stateIndex);
+    boolean canStoreNull =
+        state instanceof ValueStateDescriptor<?> value
+            && value.codec().getSchema().kind() == Schema.Kind.OPTIONAL;
+    if (!canStoreNull && input.tryReadNull()) {
       return;
     }
-    switch (stage.states().get(stateIndex)) {
+    switch (state) {
       case ValueStateDescriptor<?> value -> addElement(stateIndex, value.codec(), input);
       case ListStateDescriptor<?> list ->
           parseArray(
@@ -305,9 +320,10 @@ final class StateLineParser {
       }
       if (hasStates
           && stageNode.timeToLive() != null
-          && (timestamp < MIN_UPDATE_MILLIS || timestamp > MAX_UPDATE_MILLIS)) {
+          && (timestamp < MIN_UPDATE_MILLIS
+              || timestamp > nowMillis + MAX_UPDATE_LEAD.toMillis())) {
         throw new DecodeException(
-            "updated_at is %d, expected milliseconds since 1970, such as %d"
+            "updated_at is %d, expected milliseconds since 1970 up to about now (%d)"
                 .formatted(timestamp, nowMillis));
       }
     }
@@ -322,7 +338,11 @@ final class StateLineParser {
     }
 
     private static byte[] parseKey(JsonReader input) {
-      byte[] bytes = input.readString().getBytes(UTF_8);
+      String text = input.readString();
+      byte[] bytes = text.getBytes(UTF_8);
+      if (!text.equals(new String(bytes, UTF_8))) {
+        throw new DecodeException("The key has an unpaired surrogate, which UTF-8 cannot encode");
+      }
       if (bytes.length > KeyGroups.MAX_KEY_BYTES) {
         throw new DecodeException(
             "The key has %d bytes; the limit is %d"

@@ -73,6 +73,8 @@ class SavepointImportTest {
   private static final long NOW_MILLIS = 1_800_000_000_000L;
   private static final ValueStateDescriptor<Item> ITEM =
       new ValueStateDescriptor<>("item", Codecs.of(Item.class));
+  private static final ValueStateDescriptor<Optional<String>> MAYBE =
+      new ValueStateDescriptor<>("maybe", Codecs.ofGeneric(Optional.class, Codecs.STRING));
   private static final ListStateDescriptor<String> LOG =
       new ListStateDescriptor<>("log", Codecs.STRING, 3);
   private static final MapStateDescriptor<String, Long> COUNTS =
@@ -85,7 +87,7 @@ class SavepointImportTest {
               job.readJson("events", Box.class)
                   .keyBy(box -> "k" + box.width(), Box.class, box -> box)
                   .<String>process("s", (_, _) -> {})
-                  .withState(ITEM, LOG, COUNTS, NAMES)
+                  .withState(ITEM, MAYBE, LOG, COUNTS, NAMES)
                   .withTimeToLive(Duration.ofDays(1))
                   .withView("log", Codecs.listOf(Codecs.STRING), key -> key.get(LOG).toList()));
 
@@ -93,8 +95,8 @@ class SavepointImportTest {
       """
       {"stage":"s","key":"%s","version":9007199254740992,"updated_at":1799999999000,"states":{\
       "item":{"id":7,"color":"GREEN","time":"2027-01-01T00:00:00Z","note":null,\
-      "shapes":[{"type":"Circle","radius":0.5},{"type":"Box","width":3}],\
-      "tags":{"-1":["ü"],"2":[]},"extra":{"a":[null,1.50]}},"log":["a","b"],\
+      "shapes":[{"type":"Circle","radius":0.5},{"type":"Circle","radius":"NaN"},{"type":"Box","width":3}],\
+      "tags":{"-1":["ü"],"2":[]},"extra":{"a":[null,1.50]}},"maybe":null,"log":["a","b"],\
       "counts":[{"key":"x","value":-4}],"names":[{"key":-1,"value":"m"},{"key":5,"value":"p"}]}}""";
 
   @TempDir private Path directory;
@@ -133,7 +135,7 @@ class SavepointImportTest {
         "2027-01-01T01:00:00+01:00", "shapes": [{"width": 1, "type": "Box", "label": "l"}], \
         "color": "RED", "id": 1}}, "key": "k", "stage": "s"}\r
         \r
-        {"stage":"s:any","key":"k","states":{"other":2}}""",
+        {"stage":"s","key":"empty","states":{}}""",
         Long.MAX_VALUE);
 
     assertThat(exportLines())
@@ -167,9 +169,14 @@ class SavepointImportTest {
       textBlock =
           """
           "stage":"s"       | "stage":"t"             | no stage "t", expected one of [s]
+          "stage":"s"       | "stage":"s:v2"          | no stage "s:v2"
+          "log"             | "my:log"                | no such state
+          "second"          | "\\ud800"               | unpaired surrogate
+          1799999999000     | 2799999999000           | up to about now
+          "NaN"             | "0.5"                   | Expected a number
           "key":"second",   | ``                      | Required field 'key' is missing
           "key":"second"    | "key":"first"           | already has its states in line 1
-          "log"             | "logs"                  | no such state, expected one of [item, log
+          "log"             | "logs"                  | no such state, expected one of [item, maybe
           "time"            | "tiem"                  | Unknown field "tiem"
           "id":7,           | ``                      | Required field 'id' is missing
           "id":7            | "id":-7                 | id must not be negative

@@ -148,6 +148,11 @@ public final class JsonReader {
     return advanceInContainer(']', "',' or ']'");
   }
 
+  /** Returns whether the next value is a string, without reading it. */
+  public boolean isAtString() {
+    return peekToken() == '"';
+  }
+
   /** Reads the next value only if it is null. */
   public boolean tryReadNull() {
     return peekToken() == 'n' && tryReadLiteral(JsonLiteral.NULL);

@@ -84,12 +84,7 @@ record GivenPositions(List<SplitPosition> positions, List<String> skippedInput) 
       } else if (own.getNextOffset() != given.getNextOffset()) {
         descriptions.add(start + ", instead of " + own.getNextOffset());
       }
-      positionsById.put(
-          given.getId(),
-          own == null
-              ? given
-              : InputRepair.movePosition(
-                  own, given.getIdentity(), given.getNextOffset(), given.getFingerprint()));
+      positionsById.put(given.getId(), own == null ? given : movePosition(own, given));
     }
     checkCompleteness(
         isOlderState ? givenSources : collectSourceNames(replaced), discovered, sources);
@@ -101,6 +96,22 @@ record GivenPositions(List<SplitPosition> positions, List<String> skippedInput) 
             .filter(split -> split.getNextOffset() > 0)
             .map(SplitPosition::getIdentity)
             .collect(Collectors.toSet()));
+  }
+
+  /** A partition that moves back is no longer read up to its stored time (Q3). */
+  private static SplitPosition movePosition(SplitPosition own, SplitPosition given) {
+    SplitPosition moved =
+        InputRepair.movePosition(
+            own, given.getIdentity(), given.getNextOffset(), given.getFingerprint());
+    boolean movesBack =
+        own.getIdentity().equals(given.getIdentity())
+            && given.getNextOffset() < own.getNextOffset();
+    return movesBack && given.hasUnreadSinceMillis()
+        ? moved.toBuilder()
+            .clearReadUpToMillis()
+            .setUnreadSinceMillis(given.getUnreadSinceMillis())
+            .build()
+        : moved;
   }
 
   /** A file is exempt, because its content shows whether a stored position still applies. */

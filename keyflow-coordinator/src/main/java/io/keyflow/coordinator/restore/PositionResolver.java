@@ -8,6 +8,7 @@ import io.keyflow.api.connector.SplitPosition;
 import io.keyflow.api.connector.SplitUnavailableException;
 import io.keyflow.protocol.manifest.SplitId;
 import java.io.IOException;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -26,12 +27,17 @@ final class PositionResolver {
   private static final int MAX_LISTED_SPLIT_COUNT = 8;
 
   private final RestoreRequest request;
+  private final Instant now;
   private final List<io.keyflow.protocol.manifest.SplitPosition> positions = new ArrayList<>();
   private final List<String> skippedInput = new ArrayList<>();
   private final List<String> problems = new ArrayList<>();
 
-  private PositionResolver(RestoreRequest request) {
+  /** No unread record of the partitions so far is older. */
+  private Duration maxUnreadAge = Duration.ofSeconds(1);
+
+  private PositionResolver(RestoreRequest request, Instant now) {
     this.request = request;
+    this.now = now;
   }
 
   /** Returns the positions of {@code request}, or throws with every problem that they have. */
@@ -40,7 +46,7 @@ final class PositionResolver {
     if (!request.replacesPositions()) {
       return GivenPositions.NONE;
     }
-    var resolver = new PositionResolver(request);
+    var resolver = new PositionResolver(request, now);
     request
         .findPositionTime()
         .filter(now::isBefore)
@@ -176,8 +182,10 @@ final class PositionResolver {
       throws IOException {
     try {
       ResumePosition resolved = verifier.resolveOffset(split, offset);
+      var position = io.keyflow.protocol.manifest.SplitPosition.newBuilder();
+      findUnreadSinceMillis(split, offset, verifier).ifPresent(position::setUnreadSinceMillis);
       positions.add(
-          io.keyflow.protocol.manifest.SplitPosition.newBuilder()
+          position
               .setId(SplitId.newBuilder().setSource(sourceName).setSplit(split.splitId()))
               .setIdentity(resolved.position().identity())
               .setNextOffset(resolved.position().offset())
@@ -185,6 +193,26 @@ final class PositionResolver {
               .build());
     } catch (SplitUnavailableException e) {
       problems.add(describeSplit(sourceName, split) + e.getMessage());
+    }
+  }
+
+  /**
+   * Returns a time that precedes the timestamp of the record at {@code offset}, from which {@code
+   * lag_ms} counts (Q3). The greatest lag of all partitions is reported, so each search continues
+   * from the previous one's result, and most take one request.
+   */
+  private OptionalLong findUnreadSinceMillis(
+      SplitPosition split, long offset, PositionVerifier verifier) throws IOException {
+    while (true) {
+      long timeMillis = Math.max(0, now.minus(maxUnreadAge).toEpochMilli());
+      OptionalLong firstOffset = verifier.findOffsetAt(split, Instant.ofEpochMilli(timeMillis));
+      if (firstOffset.isEmpty() || (timeMillis == 0 && firstOffset.getAsLong() > offset)) {
+        return OptionalLong.empty();
+      }
+      if (firstOffset.getAsLong() <= offset) {
+        return OptionalLong.of(timeMillis);
+      }
+      maxUnreadAge = maxUnreadAge.plus(maxUnreadAge.dividedBy(4));
     }
   }
 

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException
 
 import io.keyflow.api.connector.Source;
 import io.keyflow.checkpoint.OutputRecords;
+import io.keyflow.coordinator.metadata.MetadataQueries;
 import io.keyflow.coordinator.rejected.RecordSelection;
 import io.keyflow.protocol.metadata.ClusterMetadata;
 import java.io.IOException;
@@ -103,6 +104,14 @@ class GivenPositionsTest {
 
     assertThat(result.skippedInput()).isEmpty();
     assertThat(listPositions()).containsExactly("events-0 original 10", "events-1 original 10");
+  }
+
+  /** Q3: the record at offset 2 has the timestamp 2 s. */
+  @Test
+  void countsTheLagOfALowerOffsetFromItsRecord() throws IOException {
+    cluster.restoreState(requestOffsets(null, "1=2"));
+
+    assertThat(MetadataQueries.getReadUpToMillis(cluster.getMetadata())).isLessThanOrEqualTo(2000);
   }
 
   @Test
