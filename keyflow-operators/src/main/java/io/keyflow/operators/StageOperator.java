@@ -339,7 +339,9 @@ public final class StageOperator<O> implements KeyedOperator {
     timerLoops.clear();
 
     heldKeys.invalidateIndexes();
-    return store.rollBack(checkpointId, durableCheckpointId);
+    boolean isRolledBack = store.rollBack(checkpointId, durableCheckpointId);
+ indexes.recordRollback();
+ return isRolledBack;
   }
 
   @Override

@@ -63,8 +63,19 @@ public final class StageIndexes {
     return isReadable;
   }
 
-  public void setReadable(boolean isReadable) {
-    this.isReadable = isReadable;
+  /** A saved checkpoint with an unfilled index lacks even the keys that have not changed since (Q6). */
+  public void setReadable(boolean newIsReadable) {
+    if (newIsReadable && !isReadable) {
+      store.getSaveTracker().recordChangeOfAllKeys();
+    }
+    isReadable = newIsReadable;
+  }
+
+  /** Follows a rollback, which may have undone a fill that is not saved. */
+  public void recordRollback() {
+    if (stage.servedIndex() != null && !store.getSaveTracker().isChangeOfAllKeysSaved()) {
+      isReadable = false;
+    }
   }
 
   /**

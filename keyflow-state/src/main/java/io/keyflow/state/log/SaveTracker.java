@@ -37,6 +37,9 @@ public final class SaveTracker {
   /** Equals that of {@code changes}, so that a write loads only this field. */
   private long minTimestampAfter = NO_CHANGE;
 
+  /** The least saved checkpoint with which any key may be read. */
+  private volatile long minReadableCheckpointId;
+
   public void recordChange(long timestamp) {
     if (timestamp < minTimestampAfter) {
       Changes previous = changes;
@@ -50,6 +53,15 @@ public final class SaveTracker {
    */
   public void recordRemoval(KeyGroup group) {
     group.setRemovalCheckpointId(changes.latest.checkpointId + 1);
+  }
+
+  /** Records that no earlier checkpoint tells what any key is, whether or not it has changed. */
+  public void recordChangeOfAllKeys() {
+    minReadableCheckpointId = changes.latest.checkpointId + 1;
+  }
+
+  public boolean isChangeOfAllKeysSaved() {
+    return changes.saved.checkpointId >= minReadableCheckpointId;
   }
 
   /** Records a barrier that may be saved. No earlier one will be, unless it is already. */
@@ -113,7 +125,7 @@ public final class SaveTracker {
   }
 
   private @Nullable UnsavedChange findUnsavedChange(KeyGroup group, long changeCheckpointId) {
-    long minCheckpointId = Math.max(changeCheckpointId, group.getAdoptionCheckpointId());
+    long minCheckpointId = Math.max(Math.max(changeCheckpointId, minReadableCheckpointId), group.getAdoptionCheckpointId());
     if (changes.saved.checkpointId >= minCheckpointId) {
       return null;
     }

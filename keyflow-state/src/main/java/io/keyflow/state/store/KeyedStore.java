@@ -1,5 +1,6 @@
 package io.keyflow.state.store;
 
+import io.keyflow.state.log.SaveTracker;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.keyflow.state.BarrierSnapshot;
@@ -156,7 +157,11 @@ public final class KeyedStore implements AutoCloseable {
     prefetcher.prefetchKeys();
   }
 
-  public KeyScanner createKeyScanner() {
+  public SaveTracker getSaveTracker() {
+ return contents.saves;
+ }
+
+ public KeyScanner createKeyScanner() {
     return new KeyScanner(schema, directory, clock);
   }
 
