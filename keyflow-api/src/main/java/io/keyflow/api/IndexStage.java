@@ -1,5 +1,9 @@
 package io.keyflow.api;
 
+import org.jspecify.annotations.Nullable;
+import io.keyflow.api.codec.Schema;
+import io.keyflow.api.codec.JsonWriter;
+import io.keyflow.api.codec.ByteWriter;
 import io.keyflow.api.codec.ByteReader;
 import io.keyflow.api.codec.Codec;
 import io.keyflow.api.codec.Codecs;
@@ -30,8 +34,41 @@ final class IndexStage<S, V> implements KeyedFunction<Change, Void> {
   /** An item of a page. */
   record Item<S, V>(String key, S sortKey, V value) {}
 
+  /**
+   * A map key or value, which is written as {@code bytes} and read as {@code decoded}. So writes run
+   * none of the job's code, whose constructors could change or refuse what an earlier job stored.
+   */
+  @SuppressWarnings("ArrayRecordComponent")
+  private record Element<T>(byte @Nullable [] bytes, @Nullable T decoded) {
+    T getValue() {
+      return Objects.requireNonNull(decoded);
+    }
+  }
+
+  private record ElementCodec<T>(Codec<T> codec) implements Codec<Element<T>> {
+    @Override
+    public void encode(Element<T> element, ByteWriter output) {
+      output.writeBytes(Objects.requireNonNull(element.bytes()));
+    }
+
+    @Override
+    public Element<T> decode(ByteReader input) {
+      return new Element<>(null, codec.decode(input));
+    }
+
+    @Override
+    public void writeJson(Element<T> element, JsonWriter output) {
+      codec.writeJson(element.getValue(), output);
+    }
+
+    @Override
+    public Schema getSchema() {
+      return codec.getSchema();
+    }
+  }
+
   private final IndexNode<S, V> index;
-  private final SortedMapStateDescriptor<Position<S>, V> entries;
+  private final SortedMapStateDescriptor<Element<Position<S>>, Element<V>> entries;
 
   /**
    * Creates the stage.
@@ -43,8 +80,7 @@ final class IndexStage<S, V> implements KeyedFunction<Change, Void> {
     entries =
         new SortedMapStateDescriptor<>(
             index.name(),
-            Codecs.<Position<S>>ofGeneric(Position.class, index.sortKeyCodec()),
-            index.valueCodec());
+            new ElementCodec<>(Codecs.<Position<S>>ofGeneric(Position.class, index.sortKeyCodec())), new ElementCodec<>(index.valueCodec()));
   }
 
   IndexNode<S, V> getIndex() {
@@ -63,10 +99,10 @@ final class IndexStage<S, V> implements KeyedFunction<Change, Void> {
 
   StageNode<Void> buildNode(String primaryStageName, InputOrigins origins) {
     var pages =
-        new SortedPages<Position<S>, V, Item<S, V>>(
+        new SortedPages<Element<Position<S>>, Element<V>, Item<S, V>>(
             entries,
             DEFAULT_PAGE_SIZE,
-            (position, value) -> new Item<>(position.key(), position.sortKey(), value));
+            (position, value) -> new Item<>(position.getValue().key(), position.getValue().sortKey(), value.getValue()));
     Codec<Item<S, V>> itemCodec =
         Codecs.<Item<S, V>>ofGeneric(Item.class, index.sortKeyCodec(), index.valueCodec());
     return new StageNode<>(
@@ -84,18 +120,22 @@ final class IndexStage<S, V> implements KeyedFunction<Change, Void> {
 
   @Override
   public void processEvent(Change change, KeyedContext<Void> context) {
-    SortedMapState<Position<S>, V> map = context.get(entries);
+    SortedMapState<Element<Position<S>>, Element<V>> map = context.get(entries);
     if (change.removedSortKey() != null) {
-      map.remove(decodePosition(change.removedSortKey(), change.key()));
+      map.remove(encodePosition(change.removedSortKey(), change.key()));
     }
     if (change.addedSortKey() != null) {
       map.put(
-          decodePosition(change.addedSortKey(), change.key()),
-          index.valueCodec().decode(new ByteReader(Objects.requireNonNull(change.addedValue()))));
+          encodePosition(change.addedSortKey(), change.key()),
+          new Element<>(change.addedValue(), null));
     }
   }
 
-  private Position<S> decodePosition(byte[] sortKey, String key) {
-    return new Position<>(index.sortKeyCodec().decode(new ByteReader(sortKey)), key);
+  /** The binary form of a record is that of its fields in order. */
+  private static <S> Element<Position<S>> encodePosition(byte[] sortKey, String key) {
+    var output = new ByteWriter(sortKey.length + key.length() + Long.BYTES);
+    output.writeBytes(sortKey);
+    Codecs.STRING.encode(key, output);
+    return new Element<>(output.toByteArray(), null);
   }
 }

@@ -31,6 +31,15 @@ class IndexTest {
   /** The facility "" clears the parcel, "timer" moves it later, and "none" is not indexed. */
   record Scan(String parcel, String facility, long time) {}
 
+  record Rank(long time) {}
+
+  /** Has the binary form of {@link Rank}, and changes what that has stored. */
+  record AbsoluteRank(long time) {
+    AbsoluteRank {
+      time = Math.abs(time);
+    }
+  }
+
   private static final Duration TIME_TO_LIVE = Duration.ofHours(1);
   private static final Pattern ITEM_KEY = Pattern.compile("\\{\"key\":\"(\\w+)\"");
   private static final ValueStateDescriptor<Scan> LATEST =
@@ -159,6 +168,18 @@ class IndexTest {
       assertThat(listKeys(second, "B")).containsExactly("b", "a");
       assertThat(listKeys(third, "B")).isEmpty();
       assertThat(listKeys(third, "C")).containsExactly("a", "b");
+    }
+  }
+
+  @Test
+  void removesEntryWhoseSortKeyTheNewConstructorWouldChange() {
+    try (var before = createHarness(stage -> stage.withIndex("at", Codecs.of(Rank.class), Codecs.INT, state -> new IndexEntry<>("A", new Rank(readScan(state).time()), 0)), TIME_TO_LIVE);
+        var after = createHarness(stage -> stage.withIndex("at", Codecs.of(AbsoluteRank.class), Codecs.INT, state -> new IndexEntry<>("A", new AbsoluteRank(readScan(state).time()), 0)), TIME_TO_LIVE)) {
+      sendScans(before, "a A -5", "b A 2");
+
+      after.restoreCheckpoint(before.takeCheckpoint());
+
+      assertThat(listKeys(after, "A")).containsExactly("b", "a");
     }
   }
 
