@@ -144,33 +144,24 @@ def list_page_rows(size, worker, valkey, produce_records):
     truck = f"T{size}"
     parcels = {f"{truck}-1Z999A{index:012}" for index in range(size)}
     produce_records({"parcel_id": parcel, "truck_id": truck, "event_time": 1_799_370_000_000} for parcel in parcels)
-    wait_until(lambda: worker.execute_command("GET", truck).endswith(f":{size}}}"))
+    wait_until(lambda: f'"size":{size},' in worker.execute_command("HGET", truck, "log?limit=1"))
 
-    def read_pages(view, field):
+    def read_pages(server):
         items, cursor = [], None
         while cursor or not items:
-            page = json.loads(worker.execute_command("HGET", truck, f"{view}@{cursor}" if cursor else view))["value"]
+            page = json.loads(server.execute_command("HGET", truck, f"log@{cursor}" if cursor else "log"))["value"]
             items += page["items"]
             cursor = page["next_cursor"]
-        assert len(items) == size and {item[field] for item in items} == parcels
+        assert len(items) == size and {item["parcel_id"] for item in items} == parcels
         return items
-
-    def scan_hash(server):
-        fields, cursor = [], "0"
-        while cursor != "0" or not fields:
-            cursor, entries = server.execute_command("HSCAN", truck, cursor, "COUNT", PAGE_SIZE)
-            fields += entries[::2]
-        assert set(fields) == parcels
 
     def read_ranges(server):
         assert {json.loads(item)["parcel_id"] for start in range(0, size, PAGE_SIZE)
-                for item in server.execute_command("LRANGE", f"{truck}:changes", start, start + PAGE_SIZE - 1)} == parcels
+                for item in server.execute_command("LRANGE", truck, start, start + PAGE_SIZE - 1)} == parcels
 
-    for batch in split_into_batches(read_pages("changes", "parcel_id")):
-        valkey.execute_commands([("HSET", truck, change["parcel_id"], change["event_time"]) for change in batch]
-                                + [("RPUSH", f"{truck}:changes", json.dumps(change, separators=(",", ":"))) for change in batch])
-    return [("Pages of a map", lambda _: read_pages("parcels", "key"), scan_hash),
-            ("Pages of a list", lambda _: read_pages("changes", "parcel_id"), read_ranges)]
+    for batch in split_into_batches(read_pages(worker)):
+        valkey.execute_commands([("RPUSH", truck, json.dumps(loading, separators=(",", ":"))) for loading in batch])
+    return [("Pages of a list", read_pages, read_ranges)]
 
 
 def format_median_and_range(values):

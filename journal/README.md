@@ -54,6 +54,7 @@ Each bug of 0.2.0 has a file of its own, which the table omits: `bug-NNN-*.md` b
 | | [credit-in-bursts](credit-in-bursts.md) | Credit for a burst of slow records |
 | | [held-events](held-events.md) | Failing events, calls that never return, and the key group limit |
 | | [sorted-maps](sorted-maps.md) | A derived B+ tree, order-preserving keys, and pages that are copied outside the read section |
+| | [indexes](indexes.md) | A generated stage, expiry as a logged removal, and fills after a change of the job |
 | | [keyed-state](keyed-state.md) | The off-heap store: time per event, readers and memory |
 | | [keyed-write-path](keyed-write-path.md) | Fewer instructions per event, compaction, and packing resident memory |
 | | [other-workloads](other-workloads.md) | Counters, large maps, timers, uneven traffic, churn and `keyflow produce` |

@@ -1,12 +1,11 @@
 package io.keyflow.api;
 
-import org.jspecify.annotations.Nullable;
-import io.keyflow.api.codec.Schema;
-import io.keyflow.api.codec.JsonWriter;
-import io.keyflow.api.codec.ByteWriter;
 import io.keyflow.api.codec.ByteReader;
+import io.keyflow.api.codec.ByteWriter;
 import io.keyflow.api.codec.Codec;
 import io.keyflow.api.codec.Codecs;
+import io.keyflow.api.codec.JsonWriter;
+import io.keyflow.api.codec.Schema;
 import io.keyflow.api.function.KeyedContext;
 import io.keyflow.api.function.KeyedFunction;
 import io.keyflow.api.graph.IndexNode;
@@ -22,6 +21,7 @@ import io.keyflow.api.state.SortedMapState;
 import io.keyflow.api.state.SortedMapStateDescriptor;
 import java.util.List;
 import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /** The generated stage of an index: one sorted map for each indexed value, and its paged view. */
 final class IndexStage<S, V> implements KeyedFunction<Change, Void> {
@@ -35,8 +35,9 @@ final class IndexStage<S, V> implements KeyedFunction<Change, Void> {
   record Item<S, V>(String key, S sortKey, V value) {}
 
   /**
-   * A map key or value, which is written as {@code bytes} and read as {@code decoded}. So writes run
-   * none of the job's code, whose constructors could change or refuse what an earlier job stored.
+   * A map key or value, which is written as {@code bytes} and read as {@code decoded}. So writes
+   * run none of the job's code, whose constructors could change or refuse what an earlier job
+   * stored.
    */
   @SuppressWarnings("ArrayRecordComponent")
   private record Element<T>(byte @Nullable [] bytes, @Nullable T decoded) {
@@ -80,7 +81,8 @@ final class IndexStage<S, V> implements KeyedFunction<Change, Void> {
     entries =
         new SortedMapStateDescriptor<>(
             index.name(),
-            new ElementCodec<>(Codecs.<Position<S>>ofGeneric(Position.class, index.sortKeyCodec())), new ElementCodec<>(index.valueCodec()));
+            new ElementCodec<>(Codecs.<Position<S>>ofGeneric(Position.class, index.sortKeyCodec())),
+            new ElementCodec<>(index.valueCodec()));
   }
 
   IndexNode<S, V> getIndex() {
@@ -102,7 +104,9 @@ final class IndexStage<S, V> implements KeyedFunction<Change, Void> {
         new SortedPages<Element<Position<S>>, Element<V>, Item<S, V>>(
             entries,
             DEFAULT_PAGE_SIZE,
-            (position, value) -> new Item<>(position.getValue().key(), position.getValue().sortKey(), value.getValue()));
+            (position, value) ->
+                new Item<>(
+                    position.getValue().key(), position.getValue().sortKey(), value.getValue()));
     Codec<Item<S, V>> itemCodec =
         Codecs.<Item<S, V>>ofGeneric(Item.class, index.sortKeyCodec(), index.valueCodec());
     return new StageNode<>(

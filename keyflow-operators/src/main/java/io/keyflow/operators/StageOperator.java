@@ -340,8 +340,8 @@ public final class StageOperator<O> implements KeyedOperator {
 
     heldKeys.invalidateIndexes();
     boolean isRolledBack = store.rollBack(checkpointId, durableCheckpointId);
- indexes.recordRollback();
- return isRolledBack;
+    indexes.recordRollback();
+    return isRolledBack;
   }
 
   @Override

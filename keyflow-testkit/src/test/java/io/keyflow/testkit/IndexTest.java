@@ -173,8 +173,25 @@ class IndexTest {
 
   @Test
   void removesEntryWhoseSortKeyTheNewConstructorWouldChange() {
-    try (var before = createHarness(stage -> stage.withIndex("at", Codecs.of(Rank.class), Codecs.INT, state -> new IndexEntry<>("A", new Rank(readScan(state).time()), 0)), TIME_TO_LIVE);
-        var after = createHarness(stage -> stage.withIndex("at", Codecs.of(AbsoluteRank.class), Codecs.INT, state -> new IndexEntry<>("A", new AbsoluteRank(readScan(state).time()), 0)), TIME_TO_LIVE)) {
+    try (var before =
+            createHarness(
+                stage ->
+                    stage.withIndex(
+                        "at",
+                        Codecs.of(Rank.class),
+                        Codecs.INT,
+                        state -> new IndexEntry<>("A", new Rank(readScan(state).time()), 0)),
+                TIME_TO_LIVE);
+        var after =
+            createHarness(
+                stage ->
+                    stage.withIndex(
+                        "at",
+                        Codecs.of(AbsoluteRank.class),
+                        Codecs.INT,
+                        state ->
+                            new IndexEntry<>("A", new AbsoluteRank(readScan(state).time()), 0)),
+                TIME_TO_LIVE)) {
       sendScans(before, "a A -5", "b A 2");
 
       after.restoreCheckpoint(before.takeCheckpoint());

@@ -63,7 +63,9 @@ public final class StageIndexes {
     return isReadable;
   }
 
-  /** A saved checkpoint with an unfilled index lacks even the keys that have not changed since (Q6). */
+  /**
+   * A saved checkpoint with an unfilled index lacks even the keys that have not changed since (Q6).
+   */
   public void setReadable(boolean newIsReadable) {
     if (newIsReadable && !isReadable) {
       store.getSaveTracker().recordChangeOfAllKeys();

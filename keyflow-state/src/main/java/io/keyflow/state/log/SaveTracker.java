@@ -125,7 +125,9 @@ public final class SaveTracker {
   }
 
   private @Nullable UnsavedChange findUnsavedChange(KeyGroup group, long changeCheckpointId) {
-    long minCheckpointId = Math.max(Math.max(changeCheckpointId, minReadableCheckpointId), group.getAdoptionCheckpointId());
+    long minCheckpointId =
+        Math.max(
+            Math.max(changeCheckpointId, minReadableCheckpointId), group.getAdoptionCheckpointId());
     if (changes.saved.checkpointId >= minCheckpointId) {
       return null;
     }

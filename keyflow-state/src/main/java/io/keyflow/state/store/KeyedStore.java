@@ -1,6 +1,5 @@
 package io.keyflow.state.store;
 
-import io.keyflow.state.log.SaveTracker;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.keyflow.state.BarrierSnapshot;
@@ -9,6 +8,7 @@ import io.keyflow.state.SnapshotRequest;
 import io.keyflow.state.StateStatistics;
 import io.keyflow.state.UndoSpill;
 import io.keyflow.state.log.ChangeTracker;
+import io.keyflow.state.log.SaveTracker;
 import io.keyflow.state.log.Snapshotter;
 import io.keyflow.state.log.UndoLog;
 import io.keyflow.state.table.Entry;
@@ -158,10 +158,10 @@ public final class KeyedStore implements AutoCloseable {
   }
 
   public SaveTracker getSaveTracker() {
- return contents.saves;
- }
+    return contents.saves;
+  }
 
- public KeyScanner createKeyScanner() {
+  public KeyScanner createKeyScanner() {
     return new KeyScanner(schema, directory, clock);
   }
 
