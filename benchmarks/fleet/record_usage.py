@@ -30,12 +30,18 @@ def read_machine_ticks():
     return user + nice + system + irq + softirq, steal
 
 
+def read_used_disk_bytes():
+    usage = os.statvfs(os.environ["STATE_DIRECTORY"])
+    return (usage.f_blocks - usage.f_bfree) * usage.f_frsize
+
+
 def main():
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("role")
     role = parser.parse_args().role
     log_directory = Path(os.environ["LOG_DIRECTORY"])
     old_time, old_processes, old_machine = time.monotonic(), read_processes(log_directory), read_machine_ticks()
+    initial_disk_bytes = read_used_disk_bytes()
     while True:
         time.sleep(1)
         now, processes, machine = time.monotonic(), read_processes(log_directory), read_machine_ticks()
@@ -46,6 +52,7 @@ def main():
                           "cpu_cores": round(cpu_ticks / ticks_per_core, 3),
                           "machine_cpu_cores": round((machine[0] - old_machine[0]) / ticks_per_core, 3),
                           "stolen_cpu_cores": round((machine[1] - old_machine[1]) / ticks_per_core, 3),
+                          "written_disk_bytes": read_used_disk_bytes() - initial_disk_bytes,
                           "resident_bytes": sum(resident_sizes),
                           "max_process_resident_bytes": max(resident_sizes, default=0)}), flush=True)
         old_time, old_processes, old_machine = now, processes, machine

@@ -10,7 +10,7 @@ from collections import defaultdict
 from pathlib import Path
 
 ROLE_PREFIXES = {"workers": "worker", "coordinator": "coordinator", "kafka": "kafka", "store": "store", "load": "generator"}
-SUMMED_FIELDS = ("cpu_cores", "machine_cpu_cores", "stolen_cpu_cores", "resident_bytes")
+SUMMED_FIELDS = ("cpu_cores", "machine_cpu_cores", "stolen_cpu_cores", "resident_bytes", "written_disk_bytes")
 
 
 def read_json_lines(file):

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Waits until all workers serve fresh answers and every key group has a backup. Exits with 1 on a timeout."""
+"""Waits until all workers serve fresh answers and every key group has a backup and its segments. Exits with 1 on a timeout."""
 import argparse
 import os
 import sys
@@ -8,6 +8,8 @@ import time
 from admin_api import AdminApi
 
 MAX_LAG_MS = 1000
+# A new segment is missing from a backup's disk for a moment.
+MAX_MISSING_BYTES = 16 << 20
 
 
 def find_instability(api):
@@ -20,12 +22,13 @@ def find_instability(api):
     serving_count = sum(worker["state"] == "SERVING" for worker in status["workers"])
     # A cluster without backups never has a replicated checkpoint.
     unprotected_count = status["unprotected_key_group_count"] if status.get("replicated_checkpoint_id") else 0
+    missing_bytes = sum(worker.get("missing_segment_bytes", 0) for worker in status["workers"])
     if (status["state"] == "RUNNING" and serving_count == expected_count and not status.get("handoff")
-            and status["lag_ms"] < MAX_LAG_MS and unprotected_count == 0):
+            and status["lag_ms"] < MAX_LAG_MS and unprotected_count == 0 and missing_bytes <= MAX_MISSING_BYTES):
         return None
     return (f"state={status['state']} attempt={status['attempt']} serving={serving_count}/{expected_count}"
             f" handoff={status.get('handoff')} lag_ms={status['lag_ms']} unprotected_key_group_count={unprotected_count}"
-            f" wait_reasons={sorted({reason['code'] for reason in status['wait_reasons']})}")
+            f" missing_segment_bytes={missing_bytes} wait_reasons={sorted({reason['code'] for reason in status['wait_reasons']})}")
 
 
 def main():

@@ -27,6 +27,7 @@ public final class ParcelTrackingJob implements Job {
   private record Totals(
       long scanCount, long scanChecksum, long latestEventTime, long latestScanId) {}
 
+  private static final int DEFAULT_TTL_SECONDS = 30 * 86_400;
   private static final RecordPrefix<StoredScan, ScanOrder> SCAN_ORDER =
       RecordPrefix.of(StoredScan.class, ScanOrder.class);
   private static final Totals NO_SCANS = new Totals(0, 0, Long.MIN_VALUE, -1);
@@ -49,7 +50,7 @@ public final class ParcelTrackingJob implements Job {
         .withoutDecoding()
         .process("parcels", function)
         .withState(TOTALS, LATEST, HISTORY)
-        .withTimeToLive(Duration.ofDays(30))
+        .withTimeToLive(Duration.ofSeconds(job.getParameter("ttl-seconds", DEFAULT_TTL_SECONDS, Integer::parseUnsignedInt)))
         .withView("location", Codecs.of(Location.class), ParcelTrackingJob::getLocation)
         .withView("history", Codecs.listOf(Codecs.of(Scan.class)), ParcelTrackingJob::getHistory);
   }

@@ -1,5 +1,6 @@
 package io.keyflow.bench.check;
 
+import java.util.stream.IntStream;
 import io.keyflow.bench.check.Violations.Promise;
 import java.nio.charset.StandardCharsets;
 import java.util.Map;
@@ -159,10 +160,15 @@ public final class AnswerChecker {
 
   /** Checks that the newest answer and push for each parcel reflect all of its scans. */
   public void checkFinalState() {
+    checkFinalState(
+        IntStream.range(0, maxScanCounts.length()).map(oracle.getShard()::toParcelIndex).toArray());
+  }
+
+  /** Like {@link #checkFinalState()}, for the answers of {@code parcels} only. */
+  public void checkFinalState(int[] parcels) {
     nextPushRequests.keySet().forEach(this::checkFinalPush);
-    for (int index = 0; index < maxScanCounts.length(); index++) {
-      int parcelIndex = oracle.getShard().toParcelIndex(index);
-      long scanCount = maxScanCounts.get(index) & MAX_VALUE;
+    for (int parcelIndex : parcels) {
+      long scanCount = maxScanCounts.get(oracle.getShard().toLocalIndex(parcelIndex)) & MAX_VALUE;
       if (scanCount != oracle.getProducedCount(parcelIndex)) {
         violations.addViolation(
             Promise.P3,

@@ -32,6 +32,8 @@ public record Event(
     long completedCheckpointId,
     long replicatedCheckpointId,
     long durationMs,
+    long diskBytes,
+    long storeBytes,
     int workerCount,
     int keyGroupCount,
     int unprotectedKeyGroupCount,

@@ -1,5 +1,7 @@
 package io.keyflow.bench.check;
 
+import java.util.HashSet;
+import java.util.Set;
 import static io.keyflow.bench.workload.ScanModel.CHECKSUM_MASK;
 
 import io.keyflow.bench.workload.Scan;
@@ -25,15 +27,21 @@ public final class Oracle {
   private final ScanModel model;
   private final Shard shard;
   private final int parcelCount;
+  private final int importedCount;
   private final AtomicIntegerArray producedCounts;
   private final AtomicIntegerArray dueCounts;
 
   public Oracle(Workload workload, Shard shard) {
     this.model = new ScanModel(workload);
     this.shard = shard;
-    parcelCount = workload.parcelCount();
+    parcelCount = workload.countPossibleParcels();
+    importedCount = workload.archive() == null ? 0 : workload.parcelCount();
     producedCounts = new AtomicIntegerArray(shard.countParcels(parcelCount));
     dueCounts = new AtomicIntegerArray(producedCounts.length());
+    for (int index = 0; index < shard.countParcels(importedCount); index++) {
+      producedCounts.setPlain(index, ScanModel.HISTORY_LENGTH);
+      dueCounts.setPlain(index, ScanModel.HISTORY_LENGTH);
+    }
   }
 
   public ScanModel getModel() {
@@ -44,7 +52,7 @@ public final class Oracle {
     return shard;
   }
 
-  /** Returns the number of parcels in this oracle's shard. */
+  /** Returns the number of parcels in this oracle's shard that can have scans. */
   public int getLocalParcelCount() {
     return producedCounts.length();
   }
@@ -71,6 +79,11 @@ public final class Oracle {
 
   public int getDueCount(int parcelIndex) {
     return parcelIndex < parcelCount ? dueCounts.get(shard.toLocalIndex(parcelIndex)) : 0;
+  }
+
+  /** Returns the number of the parcel's scans that the imported savepoint has. */
+  public int getImportedCount(int parcelIndex) {
+    return parcelIndex < importedCount ? ScanModel.HISTORY_LENGTH : 0;
   }
 
   /** Returns whether {@code answer} counts fewer scans than have been produced. */
@@ -110,7 +123,7 @@ public final class Oracle {
     if (!model.getParcelId(parcelIndex).equals(answer.key())) {
       return Optional.of("the requested key is " + model.getParcelId(parcelIndex));
     }
-    if (!reflectsScans(parcelIndex, answer, 0)) {
+    if (!reflectsScans(parcelIndex, answer, getImportedCount(parcelIndex))) {
       int producedCount = getProducedCount(parcelIndex);
       return Optional.of(
           "no subset of the %d produced scans (checksum %d) has this count and checksum"
@@ -160,6 +173,23 @@ public final class Oracle {
                 .formatted(scanIndex, partition, expectedIndex));
       }
       successorsByPartition.put(partition, scanIndex);
+    }
+    return Optional.empty();
+  }
+
+  /** Like {@link #findHistoryError}, while any of the produced scans may not be applied yet. */
+  public Optional<String> findLiveHistoryError(int parcelIndex, List<Scan> history) {
+    int producedCount = getProducedCount(parcelIndex);
+    int minLength = getImportedCount(parcelIndex);
+    if (history.size() < minLength || history.size() > ScanModel.HISTORY_LENGTH) {
+      return Optional.of("its length is " + history.size());
+    }
+    Set<Integer> indexes = new HashSet<>();
+    for (Scan scan : history) {
+      int scanIndex = model.findScanIndex(parcelIndex, scan);
+      if (scanIndex < 0 || scanIndex >= producedCount || !indexes.add(scanIndex)) {
+        return Optional.of(scan + " is not a produced scan, or is repeated");
+      }
     }
     return Optional.empty();
   }

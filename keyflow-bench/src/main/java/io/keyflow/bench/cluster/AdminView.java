@@ -29,6 +29,9 @@ public final class AdminView {
 
   private static final long MAX_STABLE_LAG_MILLIS = 1000;
 
+  /** A new segment is missing from a backup's disk for a moment. */
+  private static final double MAX_MISSING_SHARE = 0.001;
+
   private final AdminClient client;
 
   public AdminView(AdminClient client) {
@@ -83,9 +86,24 @@ public final class AdminView {
         });
   }
 
+  /** Returns whether the job runs, and every key group has all its backups and segment files. */
+  static boolean isProtected(ClusterStatus status) {
+    return status.state() == ClusterStatus.State.RUNNING
+        && status.unprotectedKeyGroupCount() + status.underprotectedKeyGroupCount() == 0
+        && hasSegments(status);
+  }
+
+  private static boolean hasSegments(ClusterStatus status) {
+    return status.workers().stream()
+        .allMatch(
+            worker ->
+                worker.missingSegmentBytes() <= MAX_MISSING_SHARE * worker.cachedSegmentBytes());
+  }
+
   private static boolean isServing(ClusterStatus status, List<String> workers) {
     return status.state() == ClusterStatus.State.RUNNING
         && status.handoff() == null
+        && hasSegments(status)
         && status.lagMs() < MAX_STABLE_LAG_MILLIS
         && status.workers().stream()
             .filter(worker -> worker.state() == WorkerStatus.State.SERVING)

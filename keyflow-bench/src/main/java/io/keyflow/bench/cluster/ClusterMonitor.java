@@ -43,6 +43,11 @@ public final class ClusterMonitor implements AutoCloseable {
         List.copyOf(samples), List.copyOf(checkpoints.values()), List.copyOf(recoveries.values()));
   }
 
+  /** Returns whether the latest sample shows protection. */
+  public synchronized boolean isProtected() {
+    return !samples.isEmpty() && samples.getLast().isProtected();
+  }
+
   private synchronized void pollCluster() {
     try {
       ClusterStatus status = admin.getStatus();
@@ -52,7 +57,7 @@ public final class ClusterMonitor implements AutoCloseable {
               (int) status.workers().stream().filter(worker -> worker.keyGroupCount() > 0).count(),
               status.stateBytes(),
               status.workers().stream().mapToLong(WorkerStatus::bufferedBytes).max().orElse(0),
-              status.sourceLagRecords()));
+              status.sourceLagRecords(), status.keyCount(), status.workers().stream().mapToLong(WorkerStatus::coldKeyCount).sum(), status.workers().stream().mapToLong(WorkerStatus::coldBytes).sum(), AdminView.isProtected(status)));
       status.recoveries().forEach(recovery -> recoveries.put(recovery.attempt(), recovery));
       admin.getCheckpoints().forEach(checkpoint -> checkpoints.put(checkpoint.id(), checkpoint));
     } catch (CommandException exception) {

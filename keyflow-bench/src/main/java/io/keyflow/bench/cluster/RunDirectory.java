@@ -1,5 +1,7 @@
 package io.keyflow.bench.cluster;
 
+import java.util.List;
+import java.io.File;
 import io.keyflow.cli.CommandException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -10,10 +12,13 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The directory of one run's cluster. Closing it deletes Kafka's data and the checkpoints, which
+ * The directory of one run's cluster. Closing it deletes Kafka's data, the checkpoints and the workers' caches, which
  * can be gigabytes. The logs remain unless the directory is temporary and the run did not fail.
  */
 public final class RunDirectory implements AutoCloseable {
+  /** The subdirectory of a worker's data directory that has its checkpoints and segments. */
+  static final String CACHE_NAME = "cache";
+
   private final Path path;
   private final boolean isTemporary;
   private volatile boolean needsLogs = true;
@@ -43,6 +48,11 @@ public final class RunDirectory implements AutoCloseable {
     return path;
   }
 
+  /** Returns the directory for a savepoint from which the cluster starts. */
+  public Path getSavepointPath() {
+    return path.resolve("savepoint");
+  }
+
   /** Lets {@link #close} delete a temporary directory entirely. */
   public void discardLogs() {
     needsLogs = false;
@@ -55,10 +65,26 @@ public final class RunDirectory implements AutoCloseable {
     } else {
       try (var brokerDirectories = Files.newDirectoryStream(path, "{kafka,kafka-?}")) {
         brokerDirectories.forEach(RunDirectory::deleteRecursively);
+        listCaches().forEach(RunDirectory::deleteRecursively);
       } catch (IOException exception) {
         throw new UncheckedIOException("Cannot list " + path, exception);
       }
       deleteRecursively(path.resolve("checkpoints"));
+      deleteRecursively(getSavepointPath());
+    }
+  }
+
+  /** Returns the size of the files below {@code root}, which may change meanwhile. */
+  static long measureBytes(Path root) {
+    File[] children = root.toFile().listFiles();
+    return children == null
+        ? root.toFile().length()
+        : Stream.of(children).mapToLong(child -> measureBytes(child.toPath())).sum();
+  }
+
+  private List<Path> listCaches() throws IOException {
+    try (Stream<Path> nodes = Files.list(path)) {
+      return nodes.map(node -> node.resolve(CACHE_NAME)).filter(Files::isDirectory).toList();
     }
   }
 

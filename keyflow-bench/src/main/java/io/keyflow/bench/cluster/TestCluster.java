@@ -1,5 +1,7 @@
 package io.keyflow.bench.cluster;
 
+import io.keyflow.api.connector.CheckpointStore.ObjectInfo;
+import io.keyflow.api.connector.CheckpointStore;
 import io.keyflow.bench.check.Event;
 import io.keyflow.bench.check.EventLogChecker;
 import io.keyflow.bench.check.StoreChecker;
@@ -213,11 +215,32 @@ public final class TestCluster implements AutoCloseable {
         processes.getNodes(role).stream().flatMap(node -> node.findProcess().stream()).toList());
   }
 
+  /** Returns the size of the files in the workers' caches. */
+  public long measureWorkerDiskBytes() {
+    return getOwnerNames().stream()
+        .map(worker -> directory.getPath().resolve(worker).resolve(RunDirectory.CACHE_NAME))
+        .mapToLong(RunDirectory::measureBytes)
+        .sum();
+  }
+
+  /** Returns the size of all objects in the checkpoint store. */
+  public long measureStoreBytes() throws IOException {
+    try (CheckpointStore store = openStore()) {
+      return store.listAllObjects("").stream().mapToLong(ObjectInfo::sizeBytes).sum();
+    }
+  }
+
   /** Kills every node, then checks the event logs and the checkpoint store. */
   public void stopAndCheckFiles(Violations violations) throws IOException {
     processes.close();
     List<Event> events = Event.readLogs(List.of(directory.getPath()));
     EventLogChecker.checkEvents(events, violations);
+    try (CheckpointStore store = openStore()) {
+      StoreChecker.checkLatestCheckpoint(events, store, violations);
+    }
+  }
+
+  private CheckpointStore openStore() {
     Map<String, String> settings = processes.getClusterFile().settings();
     Map<String, String> s3Options =
         settings.entrySet().stream()
@@ -225,11 +248,8 @@ public final class TestCluster implements AutoCloseable {
             .collect(
                 Collectors.toMap(
                     entry -> entry.getKey().substring("s3.".length()), Map.Entry::getValue));
-    try (var store =
-        Connectors.createCheckpointStore(
-            String.valueOf(settings.get("checkpoint.uri")), s3Options)) {
-      StoreChecker.checkLatestCheckpoint(events, store, violations);
-    }
+    return Connectors.createCheckpointStore(
+        String.valueOf(settings.get("checkpoint.uri")), s3Options);
   }
 
   private synchronized void closeOnInterrupt() {

@@ -39,7 +39,7 @@ import tools.jackson.databind.node.ObjectNode;
 @Command(
     name = "bench",
     description = "Measures the parcel job on a new local cluster, and checks every answer.",
-    subcommands = {LoadCommand.class, MergeCommand.class, ScenariosCommand.class})
+    subcommands = {ImportCommand.class, LoadCommand.class, MergeCommand.class, ScenariosCommand.class})
 public final class BenchCommand implements Subcommand {
   /** Lets the producers find the new leaders within a second of a broker's failover. */
   private static final Map<String, String> FAILOVER_PROPERTIES =
@@ -54,6 +54,11 @@ public final class BenchCommand implements Subcommand {
           "100");
 
   private static final String JOB_CLASS_KEY = "job.class-name";
+
+  /** A worker of the full archive has 2 million parcels and 1.5 GB, of which this is its JVM's. */
+  private static final long ARCHIVE_JVM_BYTES = 500_000_000;
+
+  private static final long ARCHIVE_MEMORY_BYTES_PER_PARCEL = 500;
 
   @Spec private CommandSpec spec = CommandSpec.create();
   @Mixin private final FaultOptions faultOptions = new FaultOptions();
@@ -110,7 +115,7 @@ public final class BenchCommand implements Subcommand {
         workersPerMachine.isPresent()
             ? new VirtualMachines(workersPerMachine.get(), faultOptions.getZoneCount())
             : null;
-    Workload workload = workloadOptions.createWorkload(clusterOptions.getPartitionCount(profile));
+    Workload workload = workloadOptions.createWorkload(clusterOptions.getPartitionCount(profile), requireNonNullElse(duration, Duration.ZERO));
     StepLog.printStep("Profile %s, seed %d", profile, workload.seed());
     CorePinning pinning =
         doublesWorkers
@@ -128,7 +133,7 @@ public final class BenchCommand implements Subcommand {
     }
     ObjectNode report;
     try (RunDirectory directory = clusterOptions.createDirectory();
-        TestCluster cluster = clusterOptions.startCluster(directory, profile, nodes);
+        TestCluster cluster = startCluster(directory, workload, nodes);
         var load =
             new LoadGenerator(
                 workload,
@@ -145,6 +150,7 @@ public final class BenchCommand implements Subcommand {
         benchmark.startNoise(workload.seed());
       }
       benchmark.prepareState(workload);
+      RunDirectory.deleteRecursively(directory.getSavepointPath());
       report =
           drain
               ? benchmark.measureDrain(
@@ -164,6 +170,27 @@ public final class BenchCommand implements Subcommand {
         report
             .put("profile", profile.toString())
             .put("worker_core_count", pinning.getWorkerCoreCount()));
+  }
+
+  private TestCluster startCluster(RunDirectory directory, Workload workload, BenchNodes nodes) {
+    Profile profile = workloadOptions.profile;
+    Map<String, String> settings = clusterOptions.settings;
+    if (workload.archive() != null) {
+      var archive =
+          new ArchiveImport(
+              workload,
+              directory.getSavepointPath().toString(),
+              Shard.ALL,
+              System.currentTimeMillis());
+      settings.putAll(archive.getClusterSettings());
+      long parcelsPerWorker =
+          workload.parcelCount() / Math.max(1, clusterOptions.getWorkerCount(profile));
+      settings.putIfAbsent(
+          "worker.memory-limit",
+          ARCHIVE_JVM_BYTES + ARCHIVE_MEMORY_BYTES_PER_PARCEL * parcelsPerWorker + "B");
+      archive.writeSavepoint(settings);
+    }
+    return clusterOptions.startCluster(directory, profile, nodes);
   }
 
   private Path resolveDistribution() {

@@ -78,7 +78,10 @@ public final class ChaosCommand implements Subcommand {
           spec.root().commandLine().getParseResult().originalArgs());
     }
     Workload workload =
-        workloadOptions.createWorkload(clusterOptions.getPartitionCount(workloadOptions.profile));
+        workloadOptions.createWorkload(clusterOptions.getPartitionCount(workloadOptions.profile), Duration.ZERO);
+    if (workload.archive() != null) {
+      throw new CommandException("--profile archive is only for `keyflow bench`.");
+    }
     ChaosRun.createSettings(workload).forEach(clusterOptions.settings::putIfAbsent);
     StepLog.printStep("Seed %d", workload.seed());
     try (RunDirectory directory = clusterOptions.createDirectory();

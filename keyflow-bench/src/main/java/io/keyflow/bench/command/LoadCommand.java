@@ -124,11 +124,15 @@ final class LoadCommand implements Callable<Integer> {
       throw new CommandException(
           "--seed is required, with the same value in every load process and every run on this cluster.");
     }
+    if (workloadOptions.profile == Profile.ARCHIVE && (preload || runIndex > 0 || historyFile != null)) {
+      throw new CommandException(
+          "--profile archive takes no --preload, --run or --history. Each run starts from a savepoint of `keyflow bench import`.");
+    }
     var shard = new Shard(index, count);
     var target = new LoadTarget(readKafkaProperties(), topic, clusterOptions.resolveAccess());
     Workload workload;
     try (var kafkaTopic = new KafkaTopic(target)) {
-      workload = workloadOptions.createWorkload(kafkaTopic.getPartitionCount());
+      workload = workloadOptions.createWorkload(kafkaTopic.getPartitionCount(), duration);
     }
     try (OutputStream output = Files.newOutputStream(recordFile);
         var history =
@@ -147,7 +151,10 @@ final class LoadCommand implements Callable<Integer> {
   }
 
   private LoadRecord runLoad(LoadGenerator load) throws InterruptedException {
-    if (preload) {
+    if (workloadOptions.profile == Profile.ARCHIVE) {
+      StepLog.printStep("Checking the archive, and waiting for the --start-at of its import");
+      load.adoptArchive();
+    } else if (preload) {
       StepLog.printStep("Preloading");
       load.preloadHistories();
     } else {

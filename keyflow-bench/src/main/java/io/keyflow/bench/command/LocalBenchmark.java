@@ -48,6 +48,8 @@ final class LocalBenchmark implements AutoCloseable {
 
   private static final Duration RECOVERY_TIMEOUT = Duration.ofMinutes(2);
 
+  private static final Duration PROTECTION_TIMEOUT = Duration.ofMinutes(3);
+
   /** A recovery can restore a checkpoint that is two intervals old. */
   private static final int RETAINED_INTERVAL_COUNT = 3;
 
@@ -59,7 +61,8 @@ final class LocalBenchmark implements AutoCloseable {
   private final ClusterMonitor monitor;
   private final Random random = new Random();
   private @Nullable CpuNoise noise;
-  private long preloadScansPerSecond;
+  private @Nullable Long preloadScansPerSecond;
+  private boolean awaitsProtection;
 
   /** The resource usage of each group of processes at one instant. */
   private record Usage(
@@ -86,17 +89,20 @@ final class LocalBenchmark implements AutoCloseable {
   }
 
   /**
-   * Fills every history, then runs at full load until that state is checkpointed and the code is
+   * Fills every history unless they are imported, then runs at full load until that state is checkpointed and the code is
    * warm.
    */
   void prepareState(Workload workload) throws InterruptedException {
     random.setSeed(workload.seed());
-    long scanCount = (long) workload.parcelCount() * ScanModel.HISTORY_LENGTH;
-    StepLog.printStep("Preloading %,d scans", scanCount);
-    long startMillis = LoadClock.getMillis();
-    load.preloadHistories();
+    awaitsProtection =
+        workload.archive() != null && machines != null && cluster.getCheckpointConfig().backups();
+    if (workload.archive() == null) {
+      preloadHistories(workload);
+    } else {
+      waitUntilStable();
+      load.adoptArchive();
+    }
     long endMillis = LoadClock.getMillis();
-    preloadScansPerSecond = scanCount * 1000 / (endMillis - startMillis);
 
     StepLog.printStep(
         "Warming up at %,d scans/s and %,d queries/s",
@@ -111,6 +117,14 @@ final class LocalBenchmark implements AutoCloseable {
     }
     Thread.sleep(SETTLING_TIME);
     LoadClock.sleepUntil(endMillis + MIN_WARM_UP.toMillis());
+  }
+
+  private void preloadHistories(Workload workload) {
+    long scanCount = (long) workload.parcelCount() * ScanModel.HISTORY_LENGTH;
+    StepLog.printStep("Preloading %,d scans", scanCount);
+    long startMillis = LoadClock.getMillis();
+    load.preloadHistories();
+    preloadScansPerSecond = scanCount * 1000 / (LoadClock.getMillis() - startMillis);
   }
 
   /** Measures the steady state for at least {@code duration}, then the recovery from each fault. */
@@ -220,6 +234,9 @@ final class LocalBenchmark implements AutoCloseable {
     Supplier<OptionalLong> recoveryFinder =
         () -> analysis.findRecoveryMillis(new Interval(faultMillis, LoadClock.getMillis() - 200));
     Polling.waitUntil(RECOVERY_TIMEOUT, () -> recoveryFinder.get().isPresent());
+    if (awaitsProtection) {
+      Polling.waitUntil(PROTECTION_TIMEOUT, monitor::isProtected);
+    }
     var interval = new Interval(faultMillis, LoadClock.getMillis());
     recoveryFinder.get().ifPresent(millis -> StepLog.printStep("Recovery took %d ms", millis));
     schedule.confirmPlacement(plan, faultMillis);
@@ -257,15 +274,19 @@ final class LocalBenchmark implements AutoCloseable {
 
   private ObjectNode finishRun(Interval measured, List<FaultRecord> faults)
       throws IOException, InterruptedException {
-    StepLog.printStep("Comparing every parcel with the oracle");
+    StepLog.printStep("Comparing the parcels with the oracle");
     var violations = new Violations();
     var merged =
         MergedLoad.mergeRecords(List.of(load.finishRun(measured)), Duration.ZERO, violations);
     List<Event> events = Event.readLogs(List.of(cluster.getProcesses().getDirectory()));
     EventLogChecker.checkEvents(events, violations);
+    long diskBytes = cluster.measureWorkerDiskBytes();
+    long storeBytes = cluster.measureStoreBytes();
     StepLog.printStep("Removing the cluster");
     return BenchReport.createReport(
             merged, monitor.createRecord(), events, faults, violations.getSummary())
+        .put("worker_disk_bytes", diskBytes)
+        .put("store_bytes", storeBytes)
         .put("preload_scans_per_second", preloadScansPerSecond)
         .put("noisy_worker_count", getNoisyWorkers().size());
   }

@@ -7,6 +7,7 @@ enum Profile {
   SMOKE(new Load(30_000, 4_000, 600, 20, 1_000_000), new Cluster(3, 1, 0, 8)),
   DENSE(new Load(3_000_000, 400_000, 60_000, 16, 90_000_000), new Cluster(4, 1, 8, 8)),
   PEYTO(new Load(3_000_000, 400_000, 60_000, 2_000, 50_000_000), new Cluster(200, 8, 0, 200)),
+  ARCHIVE(new Load(100_000_000, 400_000, 120_000, 2_000, 50_000_000), new Cluster(50, 2, 0, 200)),
   SCALE(new Load(30_000_000, 400_000, 60_000, 2_000, 50_000_000), new Cluster(1_000, 1, 0, 200));
 
   /** {@code backlogScanCount} is the input of {@code --drain}. */

@@ -1,5 +1,7 @@
 package io.keyflow.bench.command;
 
+import io.keyflow.cli.CommandException;
+import java.time.Duration;
 import static java.util.Objects.requireNonNullElse;
 
 import io.keyflow.bench.workload.Workload;
@@ -11,6 +13,11 @@ import picocli.CommandLine.Option;
 final class WorkloadOptions {
   private static final double MIN_HOT_PARTITION_SHARE = 0.1;
   private static final int SMOKE_SUBSCRIPTION_COUNT = 300;
+  private static final double ACTIVE_SHARE = 0.03;
+  private static final double DEFAULT_LATE_SCAN_SHARE = 0.001;
+
+  /** The time that a run may take for its warm-up and its faults. */
+  private static final Duration MAX_FAULT_DURATION = Duration.ofHours(1);
 
   @Option(
       names = "--profile",
@@ -42,6 +49,18 @@ final class WorkloadOptions {
       paramLabel = "N",
       description = "Overrides the profile's parcel count.")
   private @Nullable Integer parcelCount;
+
+  @Option(
+      names = "--active-parcels",
+      paramLabel = "N",
+      description = "For archive: the parcels that are not delivered yet. Default: 3 in 100.")
+  private @Nullable Integer activeParcelCount;
+
+  @Option(
+      names = "--late-scan-share",
+      paramLabel = "FRACTION",
+      description = "For archive: the scans for delivered parcels. Default: 0.001.")
+  private @Nullable Double lateScanShare;
 
   @Option(
       names = "--scan-rate",
@@ -80,7 +99,8 @@ final class WorkloadOptions {
           "Writes this fraction of the scans to one partition; 0 spreads them evenly. Default: twice as many as to each other partition, and at least 0.1.")
   private @Nullable Double hotPartitionShare;
 
-  Workload createWorkload(int partitionCount) {
+  /** {@code duration} is that of the steady state. */
+  Workload createWorkload(int partitionCount, Duration duration) {
     Profile.Load defaults = profile.load;
     int parcels = requireNonNullElse(parcelCount, defaults.parcelCount());
     return new Workload(
@@ -99,6 +119,20 @@ final class WorkloadOptions {
             requireNonNullElse(
                 hotPartitionShare,
                 Math.clamp(2.0 / (partitionCount + 1), MIN_HOT_PARTITION_SHARE, 1))),
-        scanFile);
+        scanFile,
+        createArchive(parcels, duration));
+  }
+
+  private Workload.@Nullable Archive createArchive(int parcels, Duration duration) {
+    if (profile == Profile.ARCHIVE) {
+      return new Workload.Archive(
+          requireNonNullElse(activeParcelCount, (int) (parcels * ACTIVE_SHARE)),
+          requireNonNullElse(lateScanShare, DEFAULT_LATE_SCAN_SHARE),
+          duration.plus(MAX_FAULT_DURATION).toSeconds());
+    }
+    if (activeParcelCount != null || lateScanShare != null) {
+      throw new CommandException("--active-parcels and --late-scan-share need --profile archive.");
+    }
+    return null;
   }
 }

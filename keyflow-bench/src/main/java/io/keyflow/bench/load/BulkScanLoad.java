@@ -1,6 +1,6 @@
 package io.keyflow.bench.load;
 
-import io.keyflow.bench.workload.ParcelSampler;
+import io.keyflow.bench.workload.TrafficSampler;
 import io.keyflow.bench.workload.ScanModel;
 import io.keyflow.bench.workload.Shard;
 import java.util.List;
@@ -36,11 +36,12 @@ final class BulkScanLoad implements AutoCloseable {
 
   /** Produces this shard's part of {@code scanCount} scans with the workload's skew. */
   void produceBacklog(long scanCount, int streamIndex) {
+    long nowMillis = LoadClock.getMillis();
     produceInParallel(
         (part, producer) -> {
-          var sampler = ParcelSampler.createForScans(context.workload(), streamIndex);
+          var sampler = TrafficSampler.createForScans(context.workload(), context.population(), streamIndex);
           for (long index = 0; index < scanCount; index++) {
-            int parcelIndex = sampler.sampleParcelIndex();
+            int parcelIndex = sampler.sampleParcelIndex(nowMillis);
             if (part.containsParcel(parcelIndex)) {
               producer.sendScan(parcelIndex);
             }

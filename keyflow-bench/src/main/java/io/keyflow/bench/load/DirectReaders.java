@@ -1,5 +1,6 @@
 package io.keyflow.bench.load;
 
+import io.keyflow.bench.workload.Shard;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.keyflow.bench.check.AnswerChecker.Request;
@@ -129,11 +130,13 @@ final class DirectReaders implements AutoCloseable {
 
   /** Samples from few parcels, so that several nodes are asked for each of them. */
   private int sampleParcel() {
-    return context
-        .oracle()
-        .getShard()
-        .toParcelIndex(
-            ThreadLocalRandom.current().nextInt(PARCELS_PER_NODE * (1 + parcelsByAddress.size())));
+    Shard shard = context.oracle().getShard();
+    int firstIndex = context.population().getFirstActiveIndex(LoadClock.getMillis());
+    // The first active parcel changes continuously, and the samples only ten times in a TTL.
+    firstIndex -= firstIndex % Math.ceilDiv(context.workload().parcelCount(), 10);
+    return shard.toParcelIndex(
+        shard.toLocalIndex(firstIndex)
+            + ThreadLocalRandom.current().nextInt(PARCELS_PER_NODE * (1 + parcelsByAddress.size())));
   }
 
   private void sleepBetweenQueries() throws InterruptedException {

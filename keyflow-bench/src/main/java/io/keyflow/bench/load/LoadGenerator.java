@@ -1,5 +1,6 @@
 package io.keyflow.bench.load;
 
+import io.keyflow.bench.workload.ParcelPopulation;
 import io.keyflow.bench.check.AnswerChecker;
 import io.keyflow.bench.check.HistoryWriter;
 import io.keyflow.bench.check.Oracle;
@@ -18,7 +19,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Drives the parcel job with one shard of a workload, and checks every answer. The usual order is
- * {@link #preloadHistories} or {@link #adoptState}, {@link #startScans} and {@link #startQueries},
+ * {@link #preloadHistories}, {@link #adoptState} or {@link #adoptArchive}, {@link #startScans} and {@link #startQueries},
  * then {@link #finishRun}. Confined to one thread; the load itself runs on others.
  */
 public final class LoadGenerator implements AutoCloseable {
@@ -49,6 +50,7 @@ public final class LoadGenerator implements AutoCloseable {
     context =
         new LoadContext(
             workload,
+            new ParcelPopulation(workload),
             target,
             oracle,
             new AnswerChecker(oracle, violations, history),
@@ -78,6 +80,15 @@ public final class LoadGenerator implements AutoCloseable {
   public void adoptState(int runIndex) {
     verifier.adoptCounts();
     nextStreamIndex = runIndex << 8;
+  }
+
+  /** Continues from an imported archive that no run has changed, and starts its turnover. */
+  public void adoptArchive() {
+    verifier.checkArchive();
+    verifier.waitForFirstExpiry(BULK_TIMEOUT);
+    // An early origin makes every parcel count as expiring no later than it does.
+    long startMillis = LoadClock.getMillis();
+    context.population().startTurnover(startMillis, verifier.findOldestParcel());
   }
 
   /**
@@ -154,20 +165,23 @@ public final class LoadGenerator implements AutoCloseable {
   }
 
   /**
-   * Lets the queries of {@code measured} complete, stops the load, and compares every parcel with
+   * Lets the queries of {@code measured} complete, stops the load, and compares the parcels with
    * the oracle.
    */
   public LoadRecord finishRun(Interval measured) throws InterruptedException {
     LoadClock.sleepUntil(measured.endMillis() + QueryClients.QUERY_TIMEOUT.toMillis());
     stopScans();
     stopQueries();
-    verifier.verifyLocations(LoadClock.getMillis() + CATCH_UP_TIMEOUT.toMillis());
+    long endMillis = LoadClock.getMillis();
+    int[] parcels = verifier.selectFinalParcels(endMillis);
+    verifier.verifyLocations(parcels, endMillis + CATCH_UP_TIMEOUT.toMillis());
     subscriptionLoad.verifyFinalPushes(CATCH_UP_TIMEOUT);
     outputProbe.verifyReceipts(CATCH_UP_TIMEOUT);
     var totals =
         new LoadRecord.Totals(
-            context.oracle().getLocalParcelCount(),
-            verifier.verifyHistories(),
+            parcels.length,
+            verifier.verifyHistories(parcels),
+            verifier.verifyExpiries(endMillis, CATCH_UP_TIMEOUT),
             context.checker().getRolledBackReadCount());
     return new LoadRecord(
         context.workload(),

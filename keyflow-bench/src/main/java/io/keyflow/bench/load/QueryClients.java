@@ -1,5 +1,10 @@
 package io.keyflow.bench.load;
 
+import java.util.Optional;
+import io.keyflow.bench.workload.Scan;
+import io.keyflow.bench.check.Violations.Promise;
+import io.keyflow.bench.check.Oracle;
+import io.keyflow.client.Answer;
 import io.keyflow.bench.check.AnswerChecker;
 import io.keyflow.bench.check.LocationAnswer;
 import io.keyflow.client.ConnectionPool;
@@ -22,6 +27,15 @@ final class QueryClients implements AutoCloseable {
   /** A query's outcome. {@code answer} is null if it failed, timed out or violated a promise. */
   record Outcome(
       AnswerChecker.Request request, @Nullable LocationAnswer answer, long completedMicros) {}
+
+  enum Result {
+    FRESH,
+    STALE,
+    /** The query failed or timed out, or its answer violated a promise. */
+    UNANSWERED
+  }
+
+  record HistoryOutcome(Result result, long completedMicros) {}
 
   private final LoadContext context;
   private final ConnectionPool pool;
@@ -65,6 +79,43 @@ final class QueryClients implements AutoCloseable {
                           .checkReply(request, reply.getEnvelope(), null, nowMicros / 1000),
                   nowMicros);
             });
+  }
+
+  /** Like {@link #queryLocation}. Only a history without scans in flight can count as stale. */
+  CompletableFuture<HistoryOutcome> queryHistory(long clientIndex, int parcelIndex) {
+    int dueCount = context.oracle().getDueCount(parcelIndex);
+    return getView(Math.floorMod(clientIndex, clients.size()), "history")
+        .getAsync(context.oracle().getModel().getParcelId(parcelIndex), QUERY_TIMEOUT)
+        .handle(
+            (reply, _) -> {
+              long nowMicros = LoadClock.getMicros();
+              return new HistoryOutcome(
+                  reply == null ? Result.UNANSWERED : checkHistory(parcelIndex, dueCount, reply),
+                  nowMicros);
+            });
+  }
+
+  private Result checkHistory(int parcelIndex, int dueCount, Answer<String> reply) {
+    Oracle oracle = context.oracle();
+    List<Scan> history = HistoryAnswer.parseScans(reply.getEnvelope());
+    Optional<String> finalError = oracle.findHistoryError(parcelIndex, history);
+    if (finalError.isEmpty()) {
+      return Result.FRESH;
+    }
+    int producedCount = oracle.getProducedCount(parcelIndex);
+    Optional<String> error =
+        producedCount == oracle.getImportedCount(parcelIndex)
+            ? finalError
+            : oracle.findLiveHistoryError(parcelIndex, history);
+    if (error.isPresent()) {
+      context
+          .violations()
+          .addViolation(
+              Promise.P3,
+              "The history of %s is incorrect: %s".formatted(reply.getKey(), error.get()));
+      return Result.UNANSWERED;
+    }
+    return producedCount == dueCount ? Result.STALE : Result.FRESH;
   }
 
   StateView<String> getView(int clientIndex, String name) {

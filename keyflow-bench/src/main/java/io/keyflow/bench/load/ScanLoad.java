@@ -3,7 +3,7 @@ package io.keyflow.bench.load;
 import static io.keyflow.bench.report.RecoveryAnalysis.MAX_GOOD_STALENESS_MILLIS;
 
 import io.keyflow.bench.report.Counter;
-import io.keyflow.bench.workload.ParcelSampler;
+import io.keyflow.bench.workload.TrafficSampler;
 import io.keyflow.bench.workload.Shard;
 import java.util.ArrayDeque;
 import java.util.Queue;
@@ -28,7 +28,7 @@ final class ScanLoad implements AutoCloseable {
   private final FreshnessProbe freshnessProbe;
   private final SubscriptionLoad subscriptionLoad;
   private final OutputProbe outputProbe;
-  private final ParcelSampler sampler;
+  private final TrafficSampler sampler;
   private final ScanProducer producer;
   private final Queue<SentScan> scansNotYetDue = new ArrayDeque<>();
   private final OpenLoopThread thread;
@@ -48,7 +48,7 @@ final class ScanLoad implements AutoCloseable {
     this.shard = shard;
     this.clients = clients;
     this.freshnessProbe = freshnessProbe;
-    sampler = ParcelSampler.createForScans(context.workload(), streamIndex);
+    sampler = TrafficSampler.createForScans(context.workload(), context.population(), streamIndex);
     producer = new ScanProducer(context, RecordProducer.Mode.LIVE);
     thread =
         new OpenLoopThread(
@@ -59,7 +59,7 @@ final class ScanLoad implements AutoCloseable {
   }
 
   private void sendScan(long scheduledMicros) {
-    int parcelIndex = sampler.sampleParcelIndex();
+    int parcelIndex = sampler.sampleParcelIndex(scheduledMicros / 1000);
     if (!shard.containsParcel(parcelIndex)) {
       return;
     }

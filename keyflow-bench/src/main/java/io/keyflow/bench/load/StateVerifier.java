@@ -1,5 +1,10 @@
 package io.keyflow.bench.load;
 
+import java.util.Optional;
+import io.keyflow.cli.Polling;
+import io.keyflow.bench.workload.Shard;
+import io.keyflow.bench.workload.ParcelPopulation;
+import io.keyflow.bench.workload.Workload;
 import io.keyflow.bench.Json;
 import io.keyflow.bench.check.AnswerChecker;
 import io.keyflow.bench.check.LocationAnswer;
@@ -25,7 +30,10 @@ final class StateVerifier {
   private static final long POLL_INTERVAL_MICROS = 20_000;
   private static final Duration READ_TIMEOUT = Duration.ofMinutes(2);
 
-  private record HistoryAnswer(@Nullable List<Scan> value) {}
+  /** An archive's check covers this many of the parcels that no recent scan has changed. */
+  private static final int MAX_UNCHANGED_COUNT = 1_000_000;
+
+  private static final int MAX_EXPIRED_COUNT = 10_000;
 
   private final LoadContext context;
   private final Oracle oracle;
@@ -43,29 +51,115 @@ final class StateVerifier {
         .allMatch(batchIndex -> waitForBatch(getBatch(parcels, batchIndex), 0, deadlineMillis));
   }
 
-  /** Checks the view {@code location} of every parcel, waiting for scans until the deadline. */
-  void verifyLocations(long deadlineMillis) {
-    forEachBatch(
-        selectParcels(1), (batch, clientIndex) -> waitForBatch(batch, clientIndex, deadlineMillis));
-    context.checker().checkFinalState();
+  /**
+   * Returns all parcels. Of an archive, it returns the active ones, the imported ones that have had
+   * a late scan, and evenly spaced others, but none of the oldest fifth, which may expire.
+   */
+  int[] selectFinalParcels(long nowMillis) {
+    Workload workload = context.workload();
+    if (workload.archive() == null) {
+      return selectParcels(0, workload.parcelCount()).toArray();
+    }
+    ParcelPopulation population = context.population();
+    int firstActiveIndex = population.getFirstActiveIndex(nowMillis);
+    int importedEndIndex = workload.parcelCount() - workload.countActiveParcels();
+    int stride = Math.ceilDiv(workload.parcelCount(), MAX_UNCHANGED_COUNT);
+    return selectParcels(
+            population.getOldestIndex(nowMillis) + workload.parcelCount() / 5,
+            population.getEndIndex(nowMillis))
+        .filter(
+            index ->
+                index >= firstActiveIndex
+                    || oracle.getShard().toLocalIndex(index) % stride == 0
+                    || (index < importedEndIndex
+                        && oracle.getProducedCount(index) > oracle.getImportedCount(index)))
+        .toArray();
   }
 
-  /** Checks the view {@code history} of evenly spaced parcels, and returns their number. */
-  int verifyHistories() {
+  /** Checks the view {@code location} of {@code parcels}, waiting for scans until the deadline. */
+  void verifyLocations(int[] parcels, long deadlineMillis) {
+    forEachBatch(parcels, (batch, clientIndex) -> waitForBatch(batch, clientIndex, deadlineMillis));
+    context.checker().checkFinalState(parcels);
+  }
+
+  /** Checks that the parcels that were due to expire in this run have, and returns their number. */
+  int verifyExpiries(long nowMillis, Duration timeout) {
+    ParcelPopulation population = context.population();
     int[] parcels =
-        selectParcels(Math.ceilDiv(context.workload().parcelCount(), MAX_HISTORY_COUNT));
+        selectEvenly(
+            selectParcels(
+                    population.getInitialOldestIndex(), population.getExpiredEndIndex(nowMillis))
+                .filter(index -> !ParcelPopulation.allowsLateScans(index))
+                .toArray(),
+            MAX_EXPIRED_COUNT);
+    long deadlineMillis = LoadClock.getMillis() + timeout.toMillis();
+    forEachBatch(
+        parcels,
+        (batch, clientIndex) -> {
+          Polling.waitUntil(
+              Duration.ofMillis(deadlineMillis - LoadClock.getMillis()),
+              () -> findPresentParcel(batch, clientIndex).isEmpty());
+          findPresentParcel(batch, clientIndex)
+              .ifPresent(
+                  answer -> context.violations().addViolation(Promise.P3, answer + " has not expired"));
+        });
+    return parcels.length;
+  }
+
+  /** Throws unless the cluster's state is a recent import of this workload. */
+  void checkArchive() {
+    Shard shard = oracle.getShard();
+    int[] samples = {
+      shard.toParcelIndex(getMaxExpiredLocalIndex()),
+      shard.toParcelIndex(shard.countParcels(context.workload().parcelCount()) - 1)
+    };
+    for (int parcelIndex : samples) {
+      LocationAnswer answer = readLocation(parcelIndex);
+      if (oracle.findLocationError(parcelIndex, answer).isPresent()) {
+        throw new CommandException(
+            "The cluster's state is not the archive of these options, or a third of it has expired: %s. Restore a new savepoint of `keyflow bench import` with the same --seed, --parcels, --scan-rate and partitions."
+                .formatted(answer));
+      }
+    }
+  }
+
+  /** Waits until the imported parcels have begun to expire. */
+  void waitForFirstExpiry(Duration timeout) {
+    int firstIndex = oracle.getShard().toParcelIndex(0);
+    if (!Polling.waitUntil(timeout, () -> readLocation(firstIndex).value() == null)) {
+      throw new CommandException(
+          "The oldest parcel has not expired within %d minutes. Expected job.parameters.ttl-seconds=%d."
+              .formatted(timeout.toMinutes(), context.workload().computeTimeToLiveSeconds()));
+    }
+  }
+
+  /** Returns the index of the oldest imported parcel that has not expired. */
+  int findOldestParcel() {
+    Shard shard = oracle.getShard();
+    int low = 0;
+    int high = getMaxExpiredLocalIndex();
+    while (low < high) {
+      int middle = (low + high) >>> 1;
+      if (readLocation(shard.toParcelIndex(middle)).value() == null) {
+        low = middle + 1;
+      } else {
+        high = middle;
+      }
+    }
+    return shard.toParcelIndex(low);
+  }
+
+  /** Checks the view {@code history} of some of {@code candidates}, and returns their number. */
+  int verifyHistories(int[] candidates) {
+    int[] parcels = selectEvenly(candidates, MAX_HISTORY_COUNT);
     forEachBatch(
         parcels,
         (batch, clientIndex) -> {
           List<Answer<String>> replies = readBatch("history", batch, clientIndex);
           for (int index = 0; index < batch.length; index++) {
             Answer<String> reply = replies.get(index);
-            List<Scan> history =
-                Objects.requireNonNullElse(
-                    Json.MAPPER.readValue(reply.getEnvelope(), HistoryAnswer.class).value(),
-                    List.of());
             oracle
-                .findHistoryError(batch[index], history)
+                .findHistoryError(batch[index], HistoryAnswer.parseScans(reply.getEnvelope()))
                 .ifPresent(
                     error ->
                         context
@@ -85,7 +179,7 @@ final class StateVerifier {
    */
   void adoptCounts() {
     forEachBatch(
-        selectParcels(1),
+        selectParcels(0, context.workload().parcelCount()).toArray(),
         (batch, clientIndex) -> {
           List<Answer<String>> replies = readBatch("location", batch, clientIndex);
           for (int index = 0; index < batch.length; index++) {
@@ -146,9 +240,35 @@ final class StateVerifier {
             Arrays.stream(batch).mapToObj(oracle.getModel()::getParcelId).toList(), READ_TIMEOUT);
   }
 
-  private int[] selectParcels(int stride) {
-    return IntStream.range(0, Math.ceilDiv(oracle.getLocalParcelCount(), stride))
-        .map(index -> oracle.getShard().toParcelIndex(index * stride))
+  private int getMaxExpiredLocalIndex() {
+    return oracle.getShard().toLocalIndex(context.workload().parcelCount() / 3);
+  }
+
+  private Optional<LocationAnswer> findPresentParcel(int[] batch, int clientIndex) {
+    return readBatch("location", batch, clientIndex).stream()
+        .map(reply -> LocationAnswer.parseJson(reply.getEnvelope()))
+        .filter(answer -> answer.value() != null)
+        .findFirst();
+  }
+
+  private LocationAnswer readLocation(int parcelIndex) {
+    return LocationAnswer.parseJson(
+        readBatch("location", new int[] {parcelIndex}, 0).getFirst().getEnvelope());
+  }
+
+  /** Returns this shard's parcels from {@code startIndex} to before {@code endIndex}. */
+  private IntStream selectParcels(int startIndex, int endIndex) {
+    Shard shard = oracle.getShard();
+    return IntStream.range(shard.countParcels(startIndex), shard.countParcels(endIndex))
+        .map(shard::toParcelIndex);
+  }
+
+  /** Returns this shard's part of at most {@code maxTotalCount} evenly spaced parcels. */
+  private int[] selectEvenly(int[] parcels, int maxTotalCount) {
+    int maxCount = Math.ceilDiv(maxTotalCount, oracle.getShard().count());
+    int stride = Math.max(1, Math.ceilDiv(parcels.length, maxCount));
+    return IntStream.range(0, Math.ceilDiv(parcels.length, stride))
+        .map(index -> parcels[index * stride])
         .toArray();
   }
 

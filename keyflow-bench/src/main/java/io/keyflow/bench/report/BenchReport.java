@@ -1,5 +1,6 @@
 package io.keyflow.bench.report;
 
+import org.jspecify.annotations.Nullable;
 import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.toList;
 
@@ -81,25 +82,40 @@ public final class BenchReport {
     json.putNull("scans_per_cpu_second");
     json.put(
         "queries_per_second", Math.round(timeline.getValue(Counter.QUERIES, steady) / seconds));
-    addPercentiles("query", timeline.getHistogram(Distribution.QUERY_LATENCY, steady));
-    addPercentiles("push", timeline.getHistogram(Distribution.PUSH_DELAY, steady));
-    addPercentiles("freshness", timeline.getHistogram(Distribution.FRESHNESS, steady));
-    addPercentiles("output", timeline.getHistogram(Distribution.OUTPUT_DELAY, steady));
+    addLatencies(json, steady);
+    addPercentiles(json, "push", Distribution.PUSH_DELAY, steady);
+    addPercentiles(json, "freshness", Distribution.FRESHNESS, steady);
+    addPercentiles(json, "output", Distribution.OUTPUT_DELAY, steady);
     json.put("not_good_second_count", analysis.countNotGoodSeconds(steady));
     json.put("state_bytes", getMaxSample(steady, ClusterRecord.Sample::stateBytes));
+    json.put("key_count", getMaxSample(steady, ClusterRecord.Sample::keyCount));
+    json.put("cold_key_count", getMaxSample(steady, ClusterRecord.Sample::coldKeyCount));
+    json.put("cold_bytes", getMaxSample(steady, ClusterRecord.Sample::coldBytes));
     addCounts(json, steady);
     checkSchedule("in the steady state", steady);
   }
 
-  private void addPercentiles(String prefix, Histogram micros) {
-    addPercentile(prefix + "_p50_ms", micros, 50);
-    addPercentile(prefix + "_p99_ms", micros, 99);
-    addPercentile(prefix + "_p999_ms", micros, 99.9);
-    addPercentile(prefix + "_max_ms", micros, 100);
+  private void addLatencies(ObjectNode target, Interval interval) {
+    addPercentiles(target, "query", Distribution.QUERY_LATENCY, interval);
+    if (load.workload().archive() != null) {
+      addPercentiles(target, "cold_query", Distribution.COLD_QUERY_LATENCY, interval);
+      addPercentiles(target, "history", Distribution.HISTORY_LATENCY, interval);
+      addPercentiles(target, "cold_history", Distribution.COLD_HISTORY_LATENCY, interval);
+    }
   }
 
-  private void addPercentile(String name, Histogram micros, double percentile) {
-    json.put(
+  private void addPercentiles(
+      ObjectNode target, String prefix, Distribution distribution, Interval interval) {
+    Histogram micros = timeline.getHistogram(distribution, interval);
+    addPercentile(target, prefix + "_p50_ms", micros, 50);
+    addPercentile(target, prefix + "_p99_ms", micros, 99);
+    addPercentile(target, prefix + "_p999_ms", micros, 99.9);
+    addPercentile(target, prefix + "_max_ms", micros, 100);
+  }
+
+  private static void addPercentile(
+      ObjectNode target, String name, Histogram micros, double percentile) {
+    target.put(
         name,
         micros.getTotalCount() == 0
             ? null
@@ -207,7 +223,14 @@ public final class BenchReport {
                     "serving_seconds",
                     analysis.findServingMillis(interval.startMillis(), millis) / 1e3));
     entry.put("refusal_ms", analysis.getRefusalMillis(interval));
+    entry.put("protected_seconds", findProtectedSeconds(interval));
+    entry.put("restored_disk_bytes", eventAnalysis.sumReadBytes(interval, Event::diskBytes));
+    entry.put("restored_store_bytes", eventAnalysis.sumReadBytes(interval, Event::storeBytes));
     addCounts(entry, interval);
+    // The queries that waited for the recovery would hide what the new owners' reads cost.
+    addLatencies(
+        entry,
+        new Interval(interval.startMillis() + recoveryMillis.orElse(0), interval.endMillis()));
     addCheckpointPosition(entry, interval.startMillis());
     long recoveryEndMillis =
         recoveryMillis.isPresent()
@@ -220,6 +243,16 @@ public final class BenchReport {
     entry.set("timelines", Json.MAPPER.valueToTree(attempts));
     checkSchedule("after " + fault.kind(), interval);
     return entry;
+  }
+
+  /** Returns the time until the status shows protection for good, or null if it does not. */
+  private @Nullable Double findProtectedSeconds(Interval fault) {
+    return cluster.samples().reversed().stream()
+        .filter(sample -> fault.containsTime(sample.timeMillis()))
+        .takeWhile(ClusterRecord.Sample::isProtected)
+        .reduce((_, earlier) -> earlier)
+        .map(sample -> (sample.timeMillis() - fault.startMillis()) / 1e3)
+        .orElse(null);
   }
 
   private List<RecoveryTimeline> selectAttempts(Interval fault) {
@@ -270,6 +303,13 @@ public final class BenchReport {
           .put("stale_query_count", timeline.getValue(Counter.STALE_QUERIES, run))
           .put("late_query_count", timeline.getValue(Counter.LATE_QUERIES, run))
           .put("query_max_ms", timeline.getValue(Counter.MAX_LATENCY_MILLIS, run));
+    }
+    if (load.workload().archive() != null) {
+      long coldCount = timeline.getValue(Counter.COLD_QUERIES, interval);
+      target.put("cold_query_count", coldCount);
+      target.put(
+          "not_good_cold_query_count",
+          coldCount - timeline.getValue(Counter.GOOD_COLD_QUERIES, interval));
     }
     target.put("unanswered_query_count", timeline.getValue(Counter.UNANSWERED_QUERIES, interval));
     target.put("stale_query_count", timeline.getValue(Counter.STALE_QUERIES, interval));

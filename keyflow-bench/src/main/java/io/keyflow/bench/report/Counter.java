@@ -10,6 +10,10 @@ public enum Counter {
   LATE_QUERIES,
   /** Queries answered correctly within 100 ms, with every scan that was at least 1 s old. */
   GOOD_QUERIES,
+  /** The part of {@link #QUERIES} for delivered parcels. */
+  COLD_QUERIES,
+  /** The part of {@link #GOOD_QUERIES} for delivered parcels. */
+  GOOD_COLD_QUERIES,
   /** Queries that failed or timed out. */
   UNANSWERED_QUERIES,
   /** Queries whose answer lacked a scan that was at least 1 s old. */

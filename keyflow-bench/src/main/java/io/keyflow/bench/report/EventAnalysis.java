@@ -1,5 +1,6 @@
 package io.keyflow.bench.report;
 
+import java.util.function.ToLongFunction;
 import io.keyflow.bench.check.Event;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -35,6 +36,15 @@ final class EventAnalysis {
       }
     }
     return phases;
+  }
+
+  /** Returns the sum of {@code field} over the restores that ended within {@code interval}. */
+  long sumReadBytes(Interval interval, ToLongFunction<Event> field) {
+    return events.stream()
+        .filter(event -> event.type().equals("checkpoint_read"))
+        .filter(event -> interval.containsTime(event.timeMs()))
+        .mapToLong(field)
+        .sum();
   }
 
   /** Returns the attempts after the first that none of {@code faults} justifies. */

@@ -31,6 +31,10 @@ public final class ReportSummary {
             "worker_cpu_cores",
             "worker_resident_bytes",
             "state_bytes",
+            "cold_key_count",
+            "cold_bytes",
+            "worker_disk_bytes",
+            "store_bytes",
             "kafka_cpu_cores",
             "generator_cpu_cores"));
     lines.add(
@@ -46,6 +50,9 @@ public final class ReportSummary {
             "push_p50_ms",
             "push_p99_ms",
             "output_p99_ms"));
+    if (report.has("cold_query_count")) {
+      lines.add(formatColdQueries(report));
+    }
     lines.add(
         formatFields(
             report,
@@ -64,6 +71,7 @@ public final class ReportSummary {
                   fault,
                   "recovery_seconds",
                   "serving_seconds",
+                  "protected_seconds",
                   "duration_seconds",
                   "refusal_ms",
                   "good_query_share",
@@ -75,6 +83,9 @@ public final class ReportSummary {
                   "checkpoint_age_ms",
                   "pending_checkpoint_age_ms",
                   "max_acknowledgement_ms"));
+      if (fault.has("cold_query_count")) {
+        lines.add("  " + formatColdQueries(fault));
+      }
       if (!fault.path("phases").isEmpty()) {
         lines.add("  ms after the fault: " + formatPhases(fault.path("phases")));
       }
@@ -130,6 +141,17 @@ public final class ReportSummary {
             "violation_count",
             "valid"));
     return String.join("\n", lines);
+  }
+
+  private static String formatColdQueries(JsonNode period) {
+    return formatFields(
+        period,
+        "query_p99_ms",
+        "cold_query_p50_ms",
+        "cold_query_p99_ms",
+        "history_p99_ms",
+        "cold_history_p99_ms",
+        "not_good_cold_query_count");
   }
 
   /** Omits the events of checkpoints, which are frequent and no step of a recovery. */

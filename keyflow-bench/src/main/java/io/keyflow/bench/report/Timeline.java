@@ -24,8 +24,13 @@ public final class Timeline {
 
   /** The durations of which a timeline keeps histograms. */
   public enum Distribution {
-    /** From a query's scheduled send time to its answer or failure. */
+    /** From the scheduled time of a query for an active parcel to its answer or failure. */
     QUERY_LATENCY,
+    /** Likewise for a delivered parcel. */
+    COLD_QUERY_LATENCY,
+    /** Like the two above, for the view {@code history}. */
+    HISTORY_LATENCY,
+    COLD_HISTORY_LATENCY,
     /** From handing a scan to the producer to receiving an answer that reflects it. */
     FRESHNESS,
     /** From handing a scan to the producer to receiving a push that counts it. */

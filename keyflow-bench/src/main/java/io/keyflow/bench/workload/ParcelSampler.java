@@ -25,7 +25,7 @@ public final class ParcelSampler {
   public static ParcelSampler createForScans(Workload workload, int streamIndex) {
     return new ParcelSampler(
         RandomBits.getBits(workload.seed(), 2L * streamIndex),
-        workload.parcelCount(),
+        workload.countActiveParcels(),
         workload.skew().hotKeyScanShare(),
         0);
   }
@@ -36,7 +36,7 @@ public final class ParcelSampler {
   public static ParcelSampler createForQueries(Workload workload, int streamIndex) {
     return new ParcelSampler(
         RandomBits.getBits(workload.seed(), 2L * streamIndex + 1),
-        workload.parcelCount(),
+        workload.countActiveParcels(),
         workload.skew().hotKeyQueryShare(),
         UNKNOWN_PARCEL_QUERY_SHARE);
   }

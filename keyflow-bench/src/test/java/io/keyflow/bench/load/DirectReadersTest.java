@@ -1,5 +1,6 @@
 package io.keyflow.bench.load;
 
+import io.keyflow.bench.workload.ParcelPopulation;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
@@ -68,7 +69,7 @@ class DirectReadersTest {
     var oracle = new Oracle(workload, Shard.ALL);
     var violations = new Violations();
     return new LoadContext(
-        workload,
+        workload, new ParcelPopulation(workload),
         new LoadTarget(Map.of(), "scans", access),
         oracle,
         new AnswerChecker(oracle, violations, HistoryWriter.DISABLED),

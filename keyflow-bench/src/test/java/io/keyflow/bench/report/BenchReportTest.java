@@ -233,7 +233,7 @@ class BenchReportTest {
             new Workload(1, 10, 1, 0, 10_000, 1, Workload.Skew.NONE, null),
             new Shard(index, 2),
             MEASURED,
-            new LoadRecord.Totals(5, 5, 0),
+            new LoadRecord.Totals(5, 5, 0, 0),
             new Violations().getSummary(),
             List.of(),
             timeline.encodeSeconds());
@@ -247,7 +247,7 @@ class BenchReportTest {
             List.of(createRecord(0), createRecord(1)), Duration.ZERO, violations);
     var cluster =
         new ClusterRecord(
-            List.of(new ClusterRecord.Sample(0, workerCount, 0, 0, 0)), checkpoints, recoveries);
+            List.of(new ClusterRecord.Sample(0, workerCount, 0, 0, 0, 0, 0, 0, true)), checkpoints, recoveries);
     return BenchReport.createReport(load, cluster, events, faults, violations.getSummary());
   }
 }
