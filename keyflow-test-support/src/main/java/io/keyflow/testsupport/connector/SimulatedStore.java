@@ -1,5 +1,6 @@
 package io.keyflow.testsupport.connector;
 
+import java.util.function.Predicate;
 import io.keyflow.api.connector.CheckpointStore;
 import io.keyflow.api.connector.ObjectUpload;
 import io.keyflow.testsupport.runtime.EventQueue;
@@ -38,6 +39,7 @@ public final class SimulatedStore implements CheckpointStore {
   private Consumer<String> deletionListener = _ -> {};
   private Consumer<String> readListener = _ -> {};
   private Consumer<String> writeListener = _ -> {};
+  private Predicate<String> isBackgroundRead = _ -> false;
   private String slowNameSuffix = "";
   private Duration uploadDuration = Duration.ZERO;
   private Duration readDuration = Duration.ZERO;
@@ -107,6 +109,11 @@ public final class SimulatedStore implements CheckpointStore {
 
   public FaultPeriod getStall() {
     return stall;
+  }
+
+  /** Selects the reads that, like {@link #checkAccess}, leave a stall to the next request. */
+  public void setBackgroundReads(Predicate<String> isBackgroundRead) {
+    this.isBackgroundRead = isBackgroundRead;
   }
 
   /** Makes each upload through this view take {@code duration}, with progress in every second. */

@@ -129,6 +129,9 @@ public final class SimulatedWorker {
             store,
             incarnation,
             this::isProvablyDead);
+    // A serving worker reads a manifest only to clean its disk, for which nothing waits.
+    store.setBackgroundReads(
+        name -> (name.endsWith(".snapshot") || name.endsWith(".manifest")) && isServing());
     serverReader = controller.getQueryBackend().createReader();
     probeReader = controller.getQueryBackend().createReader();
     queryServer =
