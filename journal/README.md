@@ -26,6 +26,7 @@ Each bug of 0.2.0 has a file of its own, which the table omits: `bug-NNN-*.md` b
 | | [waiting-keys](waiting-keys.md) | Answering unchanged keys, the end of a replay, and one busy partition |
 | | [large-clusters](large-clusters.md) | The costs that grow with the workers, up to 4,000 in the simulation |
 | | [disk-cache](disk-cache.md) | Checkpoint blocks and undo records on the workers' disks |
+| | [archive-benchmark](archive-benchmark.md) | A workload whose parcels are created, delivered and expired, and its oracle |
 | | [restart](restart.md) | Restarts and fallbacks: waiting for workers, and reads from the store |
 | Jobs | [job-api](job-api.md) | Windows, watermarks, the Kafka sink, the file source and schema evolution |
 | | [schema-history](schema-history.md) | Converting state when it is read, so that a change of the job rewrites nothing |

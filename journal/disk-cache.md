@@ -19,6 +19,32 @@ These options were compared by reasoning, not built side by side.
 
 The manifests still come from the store, in two to four small reads. The test of bug 111 had modelled a saturated store as 6 s for every request, so those alone kept it at 46 s. It now delays blocks by 18 s and manifests by 0.5 s.
 
+## Where a restart's time goes
+
+All figures are from 4 cores of a shared machine at a load average of 40 to 80, which also ran Kafka and the generator. They show proportions only. `dense` was not timed at full size, so neither the target of 5 s nor the cache's CPU cost is confirmed.
+
+| Seconds after SIGKILL, one run each | 400,000 parcels, from a file store | 200,000 parcels, from the disks, with an ahead-of-time cache |
+|---|---|---|
+| The last JVM has started | 12.4 | 9.6 |
+| A leader is elected | 27.4 | 23.1 |
+| The attempt starts | 32.0 | 27.0 |
+| All state is restored | 40.4 | 31.8, with 241 MB from the disks and none from the store |
+| All keys are served | 43.3 | 33.4 |
+
+So two thirds pass before there is a leader, while the workers only wait. **A worker now loads the snapshot on its disk in that time**, and afterwards applies only the later blocks. Its gain is not measured.
+It loads the previous snapshot if the latest completed under three seconds before the stop, and then discards about a tenth.
+
+Three coordinators alone, with their cache, on the same cores:
+
+| JVM options | Until the election, s | CPU seconds of one | Of these, compilers |
+|---|---|---|---|
+| The defaults | 5.8; 5.1; 6.2 | 5.5-7.4 | 3.5-4.7 |
+| `-XX:-AOTReplayTraining` | 5.3; 5.0 | 5.2-5.7 | 2.6-3.1 |
+| That and `-XX:-VerifySharedSpaces` | 5.0; 5.3 | 5.1-5.3 | 2.3-2.4 |
+| The former and `-XX:TieredStopAtLevel=1` | 3.3; 3.3 | 3.3 | 1.1 |
+
+Omitting the optimizing compiler is the largest gain on saturated cores. It was not adopted, because its cost for a leader of 1,000 workers is unknown. Each of these elections took about five terms.
+
 ## Undo records
 
 Beyond its memory limit, the log hands its oldest 256 KiB to a background writer, and keeps the checksum in memory. So the task never waits for a write. If half the limit is unwritten, the oldest barriers are dropped as before.

@@ -50,7 +50,9 @@ public final class ParcelTrackingJob implements Job {
         .withoutDecoding()
         .process("parcels", function)
         .withState(TOTALS, LATEST, HISTORY)
-        .withTimeToLive(Duration.ofSeconds(job.getParameter("ttl-seconds", DEFAULT_TTL_SECONDS, Integer::parseUnsignedInt)))
+        .withTimeToLive(
+            Duration.ofSeconds(
+                job.getParameter("ttl-seconds", DEFAULT_TTL_SECONDS, Integer::parseUnsignedInt)))
         .withView("location", Codecs.of(Location.class), ParcelTrackingJob::getLocation)
         .withView("history", Codecs.listOf(Codecs.of(Scan.class)), ParcelTrackingJob::getHistory);
   }

@@ -1,6 +1,5 @@
 package io.keyflow.bench.check;
 
-import java.util.stream.IntStream;
 import io.keyflow.bench.check.Violations.Promise;
 import java.nio.charset.StandardCharsets;
 import java.util.Map;
@@ -8,6 +7,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicLongArray;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
 

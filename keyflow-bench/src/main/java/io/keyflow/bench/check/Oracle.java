@@ -1,7 +1,5 @@
 package io.keyflow.bench.check;
 
-import java.util.HashSet;
-import java.util.Set;
 import static io.keyflow.bench.workload.ScanModel.CHECKSUM_MASK;
 
 import io.keyflow.bench.workload.Scan;
@@ -9,9 +7,11 @@ import io.keyflow.bench.workload.ScanModel;
 import io.keyflow.bench.workload.Shard;
 import io.keyflow.bench.workload.Workload;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.atomic.AtomicIntegerArray;
 
 /**

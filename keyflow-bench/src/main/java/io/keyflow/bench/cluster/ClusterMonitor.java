@@ -57,7 +57,11 @@ public final class ClusterMonitor implements AutoCloseable {
               (int) status.workers().stream().filter(worker -> worker.keyGroupCount() > 0).count(),
               status.stateBytes(),
               status.workers().stream().mapToLong(WorkerStatus::bufferedBytes).max().orElse(0),
-              status.sourceLagRecords(), status.keyCount(), status.workers().stream().mapToLong(WorkerStatus::coldKeyCount).sum(), status.workers().stream().mapToLong(WorkerStatus::coldBytes).sum(), AdminView.isProtected(status)));
+              status.sourceLagRecords(),
+              status.keyCount(),
+              status.workers().stream().mapToLong(WorkerStatus::coldKeyCount).sum(),
+              status.workers().stream().mapToLong(WorkerStatus::coldBytes).sum(),
+              AdminView.isProtected(status)));
       status.recoveries().forEach(recovery -> recoveries.put(recovery.attempt(), recovery));
       admin.getCheckpoints().forEach(checkpoint -> checkpoints.put(checkpoint.id(), checkpoint));
     } catch (CommandException exception) {

@@ -1,19 +1,20 @@
 package io.keyflow.bench.cluster;
 
-import java.util.List;
-import java.io.File;
 import io.keyflow.cli.CommandException;
+import java.io.File;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Comparator;
+import java.util.List;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The directory of one run's cluster. Closing it deletes Kafka's data, the checkpoints and the workers' caches, which
- * can be gigabytes. The logs remain unless the directory is temporary and the run did not fail.
+ * The directory of one run's cluster. Closing it deletes Kafka's data, the checkpoints and the
+ * workers' caches, which can be gigabytes. The logs remain unless the directory is temporary and
+ * the run did not fail.
  */
 public final class RunDirectory implements AutoCloseable {
   /** The subdirectory of a worker's data directory that has its checkpoints and segments. */

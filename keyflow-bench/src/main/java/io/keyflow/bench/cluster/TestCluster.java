@@ -1,7 +1,7 @@
 package io.keyflow.bench.cluster;
 
-import io.keyflow.api.connector.CheckpointStore.ObjectInfo;
 import io.keyflow.api.connector.CheckpointStore;
+import io.keyflow.api.connector.CheckpointStore.ObjectInfo;
 import io.keyflow.bench.check.Event;
 import io.keyflow.bench.check.EventLogChecker;
 import io.keyflow.bench.check.StoreChecker;

@@ -89,7 +89,9 @@ record ArchiveImport(Workload workload, String uri, Shard share, long nowMillis)
   private void commitParts(SavepointImport savepoint, CheckpointStore target, String partPrefix)
       throws IOException {
     if (!Polling.waitUntil(
-        PART_TIMEOUT, Duration.ofSeconds(1), () -> countParts(target, partPrefix) == share.count())) {
+        PART_TIMEOUT,
+        Duration.ofSeconds(1),
+        () -> countParts(target, partPrefix) == share.count())) {
       throw new CommandException(
           "Only %d of %d processes have written their part. All need the same --seed, --count and --start-at."
               .formatted(countParts(target, partPrefix), share.count()));

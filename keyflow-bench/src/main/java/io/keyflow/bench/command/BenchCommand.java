@@ -39,7 +39,12 @@ import tools.jackson.databind.node.ObjectNode;
 @Command(
     name = "bench",
     description = "Measures the parcel job on a new local cluster, and checks every answer.",
-    subcommands = {ImportCommand.class, LoadCommand.class, MergeCommand.class, ScenariosCommand.class})
+    subcommands = {
+      ImportCommand.class,
+      LoadCommand.class,
+      MergeCommand.class,
+      ScenariosCommand.class
+    })
 public final class BenchCommand implements Subcommand {
   /** Lets the producers find the new leaders within a second of a broker's failover. */
   private static final Map<String, String> FAILOVER_PROPERTIES =
@@ -55,10 +60,13 @@ public final class BenchCommand implements Subcommand {
 
   private static final String JOB_CLASS_KEY = "job.class-name";
 
-  /** A worker of the full archive has 2 million parcels and 1.5 GB, of which this is its JVM's. */
-  private static final long ARCHIVE_JVM_BYTES = 500_000_000;
+  /**
+   * A worker of the full archive has 2 million parcels and 1.5 GB, of which this is for its JVM and
+   * buffers.
+   */
+  private static final long ARCHIVE_JVM_BYTES = 700_000_000;
 
-  private static final long ARCHIVE_MEMORY_BYTES_PER_PARCEL = 500;
+  private static final long ARCHIVE_MEMORY_BYTES_PER_PARCEL = 400;
 
   @Spec private CommandSpec spec = CommandSpec.create();
   @Mixin private final FaultOptions faultOptions = new FaultOptions();
@@ -115,7 +123,9 @@ public final class BenchCommand implements Subcommand {
         workersPerMachine.isPresent()
             ? new VirtualMachines(workersPerMachine.get(), faultOptions.getZoneCount())
             : null;
-    Workload workload = workloadOptions.createWorkload(clusterOptions.getPartitionCount(profile), requireNonNullElse(duration, Duration.ZERO));
+    Workload workload =
+        workloadOptions.createWorkload(
+            clusterOptions.getPartitionCount(profile), requireNonNullElse(duration, Duration.ZERO));
     StepLog.printStep("Profile %s, seed %d", profile, workload.seed());
     CorePinning pinning =
         doublesWorkers

@@ -78,7 +78,8 @@ public final class ChaosCommand implements Subcommand {
           spec.root().commandLine().getParseResult().originalArgs());
     }
     Workload workload =
-        workloadOptions.createWorkload(clusterOptions.getPartitionCount(workloadOptions.profile), Duration.ZERO);
+        workloadOptions.createWorkload(
+            clusterOptions.getPartitionCount(workloadOptions.profile), Duration.ZERO);
     if (workload.archive() != null) {
       throw new CommandException("--profile archive is only for `keyflow bench`.");
     }

@@ -47,7 +47,8 @@ final class ImportCommand implements Runnable {
   @Option(
       names = "--start-at",
       paramLabel = "EPOCH_SECONDS",
-      description = "When the parcels begin to expire and the load can start, equal in all processes. Default for one: now.")
+      description =
+          "When the parcels begin to expire and the load can start, equal in all processes. Default for one: now.")
   private @Nullable Long startEpochSecond;
 
   @Override

@@ -124,7 +124,8 @@ final class LoadCommand implements Callable<Integer> {
       throw new CommandException(
           "--seed is required, with the same value in every load process and every run on this cluster.");
     }
-    if (workloadOptions.profile == Profile.ARCHIVE && (preload || runIndex > 0 || historyFile != null)) {
+    if (workloadOptions.profile == Profile.ARCHIVE
+        && (preload || runIndex > 0 || historyFile != null)) {
       throw new CommandException(
           "--profile archive takes no --preload, --run or --history. Each run starts from a savepoint of `keyflow bench import`.");
     }

@@ -89,8 +89,8 @@ final class LocalBenchmark implements AutoCloseable {
   }
 
   /**
-   * Fills every history unless they are imported, then runs at full load until that state is checkpointed and the code is
-   * warm.
+   * Fills every history unless they are imported, then runs at full load until that state is
+   * checkpointed and the code is warm.
    */
   void prepareState(Workload workload) throws InterruptedException {
     random.setSeed(workload.seed());

@@ -1,10 +1,10 @@
 package io.keyflow.bench.command;
 
-import io.keyflow.cli.CommandException;
-import java.time.Duration;
 import static java.util.Objects.requireNonNullElse;
 
 import io.keyflow.bench.workload.Workload;
+import io.keyflow.cli.CommandException;
+import java.time.Duration;
 import java.util.concurrent.ThreadLocalRandom;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;

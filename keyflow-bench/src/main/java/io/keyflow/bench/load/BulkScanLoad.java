@@ -1,8 +1,8 @@
 package io.keyflow.bench.load;
 
-import io.keyflow.bench.workload.TrafficSampler;
 import io.keyflow.bench.workload.ScanModel;
 import io.keyflow.bench.workload.Shard;
+import io.keyflow.bench.workload.TrafficSampler;
 import java.util.List;
 import java.util.function.BiConsumer;
 import java.util.stream.Stream;
@@ -39,7 +39,8 @@ final class BulkScanLoad implements AutoCloseable {
     long nowMillis = LoadClock.getMillis();
     produceInParallel(
         (part, producer) -> {
-          var sampler = TrafficSampler.createForScans(context.workload(), context.population(), streamIndex);
+          var sampler =
+              TrafficSampler.createForScans(context.workload(), context.population(), streamIndex);
           for (long index = 0; index < scanCount; index++) {
             int parcelIndex = sampler.sampleParcelIndex(nowMillis);
             if (part.containsParcel(parcelIndex)) {

@@ -1,10 +1,10 @@
 package io.keyflow.bench.load;
 
-import io.keyflow.bench.workload.Shard;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.keyflow.bench.check.AnswerChecker.Request;
 import io.keyflow.bench.report.Counter;
+import io.keyflow.bench.workload.Shard;
 import io.keyflow.cli.admin.AdminClient;
 import io.keyflow.routing.Endpoint;
 import java.io.IOException;
@@ -136,7 +136,8 @@ final class DirectReaders implements AutoCloseable {
     firstIndex -= firstIndex % Math.ceilDiv(context.workload().parcelCount(), 10);
     return shard.toParcelIndex(
         shard.toLocalIndex(firstIndex)
-            + ThreadLocalRandom.current().nextInt(PARCELS_PER_NODE * (1 + parcelsByAddress.size())));
+            + ThreadLocalRandom.current()
+                .nextInt(PARCELS_PER_NODE * (1 + parcelsByAddress.size())));
   }
 
   private void sleepBetweenQueries() throws InterruptedException {

@@ -1,6 +1,5 @@
 package io.keyflow.bench.load;
 
-import io.keyflow.bench.workload.ParcelPopulation;
 import io.keyflow.bench.check.AnswerChecker;
 import io.keyflow.bench.check.HistoryWriter;
 import io.keyflow.bench.check.Oracle;
@@ -8,6 +7,7 @@ import io.keyflow.bench.check.Violations;
 import io.keyflow.bench.report.Interval;
 import io.keyflow.bench.report.LoadRecord;
 import io.keyflow.bench.report.Timeline;
+import io.keyflow.bench.workload.ParcelPopulation;
 import io.keyflow.bench.workload.Shard;
 import io.keyflow.bench.workload.Workload;
 import io.keyflow.cli.CommandException;
@@ -19,8 +19,9 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Drives the parcel job with one shard of a workload, and checks every answer. The usual order is
- * {@link #preloadHistories}, {@link #adoptState} or {@link #adoptArchive}, {@link #startScans} and {@link #startQueries},
- * then {@link #finishRun}. Confined to one thread; the load itself runs on others.
+ * {@link #preloadHistories}, {@link #adoptState} or {@link #adoptArchive}, {@link #startScans} and
+ * {@link #startQueries}, then {@link #finishRun}. Confined to one thread; the load itself runs on
+ * others.
  */
 public final class LoadGenerator implements AutoCloseable {
   private static final Duration BULK_TIMEOUT = Duration.ofMinutes(30);

@@ -1,17 +1,17 @@
 package io.keyflow.bench.load;
 
-import java.util.Optional;
-import io.keyflow.bench.workload.Scan;
-import io.keyflow.bench.check.Violations.Promise;
-import io.keyflow.bench.check.Oracle;
-import io.keyflow.client.Answer;
 import io.keyflow.bench.check.AnswerChecker;
 import io.keyflow.bench.check.LocationAnswer;
+import io.keyflow.bench.check.Oracle;
+import io.keyflow.bench.check.Violations.Promise;
+import io.keyflow.bench.workload.Scan;
+import io.keyflow.client.Answer;
 import io.keyflow.client.ConnectionPool;
 import io.keyflow.client.KeyflowClient;
 import io.keyflow.client.StateView;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;

@@ -1,11 +1,11 @@
 package io.keyflow.bench.load;
 
-import io.keyflow.bench.report.Timeline.Distribution;
 import static io.keyflow.bench.report.RecoveryAnalysis.MAX_GOOD_LATENCY_MILLIS;
 
 import io.keyflow.bench.check.LocationAnswer;
 import io.keyflow.bench.report.Counter;
 import io.keyflow.bench.report.Timeline;
+import io.keyflow.bench.report.Timeline.Distribution;
 import io.keyflow.bench.workload.TrafficSampler;
 
 /**
@@ -40,7 +40,8 @@ final class QueryLoad implements AutoCloseable {
     this.context = context;
     this.clients = clients;
     timeline = context.timeline();
-    sampler = TrafficSampler.createForQueries(context.workload(), context.population(), streamIndex);
+    sampler =
+        TrafficSampler.createForQueries(context.workload(), context.population(), streamIndex);
     queryThread = QueryThreads.startSender(context.workload().queriesPerSecond(), this::sendQuery);
     lookupCountThread =
         new OpenLoopThread(
@@ -72,7 +73,8 @@ final class QueryLoad implements AutoCloseable {
             : clients
                 .queryLocation(sentCount++, parcelIndex)
                 .thenAccept(
-                    outcome -> recordOutcome(query, classifyOutcome(outcome), outcome.completedMicros()));
+                    outcome ->
+                        recordOutcome(query, classifyOutcome(outcome), outcome.completedMicros()));
   }
 
   private QueryClients.Result classifyOutcome(QueryClients.Outcome outcome) {

@@ -3,8 +3,8 @@ package io.keyflow.bench.load;
 import static io.keyflow.bench.report.RecoveryAnalysis.MAX_GOOD_STALENESS_MILLIS;
 
 import io.keyflow.bench.report.Counter;
-import io.keyflow.bench.workload.TrafficSampler;
 import io.keyflow.bench.workload.Shard;
+import io.keyflow.bench.workload.TrafficSampler;
 import java.util.ArrayDeque;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;

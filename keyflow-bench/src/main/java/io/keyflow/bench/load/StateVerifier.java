@@ -1,25 +1,21 @@
 package io.keyflow.bench.load;
 
-import java.util.Optional;
-import io.keyflow.cli.Polling;
-import io.keyflow.bench.workload.Shard;
-import io.keyflow.bench.workload.ParcelPopulation;
-import io.keyflow.bench.workload.Workload;
-import io.keyflow.bench.Json;
 import io.keyflow.bench.check.AnswerChecker;
 import io.keyflow.bench.check.LocationAnswer;
 import io.keyflow.bench.check.Oracle;
 import io.keyflow.bench.check.Violations.Promise;
-import io.keyflow.bench.workload.Scan;
+import io.keyflow.bench.workload.ParcelPopulation;
+import io.keyflow.bench.workload.Shard;
+import io.keyflow.bench.workload.Workload;
 import io.keyflow.cli.CommandException;
+import io.keyflow.cli.Polling;
 import io.keyflow.client.Answer;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Objects;
+import java.util.Optional;
 import java.util.function.ObjIntConsumer;
 import java.util.stream.IntStream;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Reads many parcels in pipelined batches and compares them with the oracle, while no scan is sent.
@@ -101,7 +97,8 @@ final class StateVerifier {
               () -> findPresentParcel(batch, clientIndex).isEmpty());
           findPresentParcel(batch, clientIndex)
               .ifPresent(
-                  answer -> context.violations().addViolation(Promise.P3, answer + " has not expired"));
+                  answer ->
+                      context.violations().addViolation(Promise.P3, answer + " has not expired"));
         });
     return parcels.length;
   }

@@ -13,7 +13,8 @@ public record ClusterRecord(
    * @param workerCount the workers that own key groups
    * @param maxBufferedBytes the shuffle data buffered by the worker that buffers most
    * @param coldBytes the compressed size of the cold keys, which {@code stateBytes} omits
-   * @param isProtected whether the job runs, and every key group has all its backups and segment files
+   * @param isProtected whether the job runs, and every key group has all its backups and segment
+   *     files
    */
   public record Sample(
       long timeMillis,
@@ -21,6 +22,8 @@ public record ClusterRecord(
       long stateBytes,
       long maxBufferedBytes,
       long sourceLagRecords,
- long keyCount, long coldKeyCount, long coldBytes,
- boolean isProtected) {}
+      long keyCount,
+      long coldKeyCount,
+      long coldBytes,
+      boolean isProtected) {}
 }

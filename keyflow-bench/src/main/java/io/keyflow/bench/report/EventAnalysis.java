@@ -1,12 +1,12 @@
 package io.keyflow.bench.report;
 
-import java.util.function.ToLongFunction;
 import io.keyflow.bench.check.Event;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /** Derives the phases of recoveries and the needless rollbacks from the nodes' event logs. */

@@ -21,7 +21,10 @@ public record LoadRecord(
     List<Timeline.EncodedSecond> seconds) {
   /** Counts over the whole run. */
   public record Totals(
-      long verifiedParcelCount, long verifiedHistoryCount, long verifiedExpiryCount, long rolledBackReadCount) {
+      long verifiedParcelCount,
+      long verifiedHistoryCount,
+      long verifiedExpiryCount,
+      long rolledBackReadCount) {
     Totals addTotals(Totals other) {
       return new Totals(
           verifiedParcelCount + other.verifiedParcelCount,

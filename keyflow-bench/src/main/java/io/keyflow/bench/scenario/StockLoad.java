@@ -54,7 +54,8 @@ final class StockLoad implements AutoCloseable {
   }
 
   MergedLoad getMeasurements(Interval measured) {
-    return new MergedLoad(workload, measured, timeline, new LoadRecord.Totals(0, 0, 0, 0), List.of());
+    return new MergedLoad(
+        workload, measured, timeline, new LoadRecord.Totals(0, 0, 0, 0), List.of());
   }
 
   /** Delivers new items until there are {@code itemCount}. */

@@ -97,7 +97,17 @@ public record Workload(
       int subscriptionCount,
       Skew skew,
       @Nullable String scanFile) {
-    this(seed, parcelCount, partitionCount, scansPerSecond, queriesPerSecond, clientCount, subscriptionCount, skew, scanFile, null);
+    this(
+        seed,
+        parcelCount,
+        partitionCount,
+        scansPerSecond,
+        queriesPerSecond,
+        clientCount,
+        subscriptionCount,
+        skew,
+        scanFile,
+        null);
   }
 
   /** A workload without an archive or subscriptions. */

@@ -1,6 +1,5 @@
 package io.keyflow.bench.load;
 
-import io.keyflow.bench.workload.ParcelPopulation;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
@@ -11,6 +10,7 @@ import io.keyflow.bench.check.Oracle;
 import io.keyflow.bench.check.Violations;
 import io.keyflow.bench.cluster.AdminView;
 import io.keyflow.bench.report.Timeline;
+import io.keyflow.bench.workload.ParcelPopulation;
 import io.keyflow.bench.workload.Shard;
 import io.keyflow.bench.workload.Workload;
 import io.keyflow.cli.admin.ClusterAccess;
@@ -69,7 +69,8 @@ class DirectReadersTest {
     var oracle = new Oracle(workload, Shard.ALL);
     var violations = new Violations();
     return new LoadContext(
-        workload, new ParcelPopulation(workload),
+        workload,
+        new ParcelPopulation(workload),
         new LoadTarget(Map.of(), "scans", access),
         oracle,
         new AnswerChecker(oracle, violations, HistoryWriter.DISABLED),

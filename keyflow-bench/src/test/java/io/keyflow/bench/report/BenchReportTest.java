@@ -247,7 +247,9 @@ class BenchReportTest {
             List.of(createRecord(0), createRecord(1)), Duration.ZERO, violations);
     var cluster =
         new ClusterRecord(
-            List.of(new ClusterRecord.Sample(0, workerCount, 0, 0, 0, 0, 0, 0, true)), checkpoints, recoveries);
+            List.of(new ClusterRecord.Sample(0, workerCount, 0, 0, 0, 0, 0, 0, true)),
+            checkpoints,
+            recoveries);
     return BenchReport.createReport(load, cluster, events, faults, violations.getSummary());
   }
 }

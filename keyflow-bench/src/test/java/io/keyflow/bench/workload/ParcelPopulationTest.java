@@ -9,7 +9,16 @@ class ParcelPopulationTest {
   /** Creates 100 parcels a second, each of which is active for 10 s and expires after 1,000 s. */
   private static final Workload ARCHIVE =
       new Workload(
-          1, 100_000, 1, 3200, 1, 1, 0, Workload.Skew.NONE, null, new Workload.Archive(1000, 0.5, 3600));
+          1,
+          100_000,
+          1,
+          3200,
+          1,
+          1,
+          0,
+          Workload.Skew.NONE,
+          null,
+          new Workload.Archive(1000, 0.5, 3600));
 
   private final ParcelPopulation population = new ParcelPopulation(ARCHIVE);
 

@@ -1,6 +1,5 @@
 package io.keyflow.testsupport.connector;
 
-import java.util.function.Predicate;
 import io.keyflow.api.connector.CheckpointStore;
 import io.keyflow.api.connector.ObjectUpload;
 import io.keyflow.testsupport.runtime.EventQueue;
@@ -18,6 +17,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -2,14 +2,10 @@ package io.keyflow.tests.process;
 
 import static io.keyflow.tests.process.KeyflowProgram.runKeyflow;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
 import static org.junit.jupiter.api.io.CleanupMode.ON_SUCCESS;
 
 import io.keyflow.bench.Json;
-import io.keyflow.bench.network.NetworkNamespaces;
 import java.nio.file.Path;
-import java.util.Map;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;

@@ -1,0 +1,20 @@
+# The archive benchmark
+
+## The problem
+
+`archive` has 100 million parcels that come and go, while several load processes check every answer without communicating. Preloading 3.2 billion scans would take hours.
+
+## Options
+
+| Question | Chosen | Rejected |
+|---|---|---|
+| Which parcels are busy? | The ranks of `dense`, each of which a new parcel takes over after 240 s. The skew stays comparable, but a parcel of the last ranks gets only about 10 scans | Skew by age: the busiest parcel would change every 80 µs, so no key would be hot |
+| When does a parcel expire? | By its index: imported parcels are aged as if created at the run's rate, and an eighth never gets a late scan. Only those are checked for absence | A time for each parcel in the oracle, with answers that may be either present or absent near it |
+| How does a load process learn the expiry's progress? | A binary search for the oldest parcel at its start | A time passed from the import, which assumes how a restore counts the time between them |
+| How is the state generated? | The scans' JSON through the job's own codecs, into the library of `keyflow savepoint import` | JSON Lines files: 500 GB at full size |
+| Further runs on one cluster | None: each starts from a savepoint | Reading 100 million counts first |
+
+## What failed
+
+- Scaling a worker's memory as 500 MB and 500 bytes a parcel left 43 MB of capacity at 400,000 parcels on three workers, because the JVM took about 450 MB. After a loss the survivors had no room for backups, and segments had about one key each. It is now 700 MB and 400 bytes.
+- The savepoint was deleted when the cluster had started, which is before its restore has finished.
