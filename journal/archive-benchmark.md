@@ -17,4 +17,5 @@
 ## What failed
 
 - Scaling a worker's memory as 500 MB and 500 bytes a parcel left 43 MB of capacity at 400,000 parcels on three workers, because the JVM took about 450 MB. After a loss the survivors had no room for backups, and segments had about one key each. It is now 700 MB and 400 bytes.
+- The checker packed the attempt into 19 bits. A cluster that starts from a savepoint has an attempt of over a million, so the first run reported a million false violations.
 - The savepoint was deleted when the cluster had started, which is before its restore has finished.

@@ -21,7 +21,9 @@ import tools.jackson.core.JacksonException;
  * receiving.
  */
 public final class AnswerChecker {
-  private static final int VALUE_BITS = 44;
+  /** The other bits hold the attempt, which each restore raises by about a million. */
+  private static final int VALUE_BITS = 36;
+
   private static final long MAX_VALUE = (1L << VALUE_BITS) - 1;
 
   /**

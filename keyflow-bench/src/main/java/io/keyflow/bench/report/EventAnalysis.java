@@ -52,6 +52,7 @@ final class EventAnalysis {
     List<Rollback> rollbacks =
         events.stream()
             .filter(event -> event.type().equals("attempt_started") && event.attempt() > 1)
+            .filter(event -> !"job start".equals(event.cause())) // As from a savepoint.
             .map(event -> new Rollback(event.timeMs(), event.attempt(), event.cause()))
             .toList();
     List<Rollback> needless = new ArrayList<>(rollbacks);

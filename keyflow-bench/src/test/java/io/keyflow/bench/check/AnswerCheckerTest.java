@@ -51,6 +51,14 @@ class AnswerCheckerTest {
     assertThat(checker.getRolledBackReadCount()).isOne();
   }
 
+  @Test
+  void acceptsTheAttemptOfAClusterThatStartedFromASavepoint() {
+    receiveAnswer(formatAnswer(1_000_240, 4, 0, 1, 2, 3));
+    checker.checkFinalState();
+
+    assertThat(violations.getSummary().countAll()).isZero();
+  }
+
   /** R4. The second attempt starts at 5,000 ms. */
   @ParameterizedTest
   @CsvSource({"4900, 5050, true", "4900, 5999, true", "4900, 6000, false", "5010, 5050, false"})

@@ -236,7 +236,11 @@ public final class SimulatedStore implements CheckpointStore {
   }
 
   private byte[] getContent(String name) throws IOException {
-    startRequest();
+    if (isBackgroundRead.test(name)) {
+      checkAccess();
+    } else {
+      startRequest();
+    }
     byte[] content = objects.get(name);
     if (content == null) {
       throw new NoSuchFileException(name);
