@@ -39,3 +39,18 @@ A query that finds a stub starts the read and is repeated afterwards, from the c
 - The default leaves room for the loss of a machine. A job with cold keys always sits at its limit, and two workers at 27.5% each would exceed the survivor's capacity of 50%.
 - The input waits when the state has *grown* by an eighth of the limit during an offload. A fixed threshold would pause the input after every promotion, just when queries wait for the replay.
 - Only tasks with at least half of the largest task's hot bytes offload. Proportional shares would make a small stage of busy counters cold.
+- With a configured capacity, the default was at first 1.1 times that, as with a derived one. The leader places backups only within 75% of a configured capacity, so such a job stayed without backups. It is now 66%.
+
+## What failed
+
+All figures are from 4 cores of a shared machine, with the `dense` workload, whose scans reach every parcel. It is the worst case: each scan of a cold parcel loads it, and another one has to be offloaded.
+
+| Observation | Cause | Change |
+|---|---|---|
+| With 300,000 parcels and 100 MiB, manifests took over 10 s, and the store had 75,000 segments of 3.5 KB | The file store renamed each upload from one directory to another, which Linux serializes for a whole file system. Segment writes also took all blocking threads | Uploads are renamed within their directory, and a worker has 12 segment writes at a time |
+| The same | An offload took a third of a key group's hot bytes, and each compaction was another write | It takes half, and a compaction also offloads. The two gains were not measured |
+| In the simulation, a promotion waited for a store that had failed just before | The store failed between a segment's upload and its download by the backup, and the owner installed the stubs anyway | The owner checks the store after the backups have replied, and otherwise discards the segment |
+| With 150,000 parcels and 100 MiB, 20,000 scans/s did not keep up on a busy disk | About 4 KB for each write to the store | None |
+
+The last remains. A segment is at most half of one key group's hot state, and there are 16,384 key groups, so larger steps cannot help a small cluster.
+The remedy is one object for the segments of many key groups. It needs an offset in each segment's address, and a retention that also compacts those objects.

@@ -52,6 +52,9 @@ public record WorkerSettings(
         source,
         new FailureSettings(
             worker.functionTimeout(), worker.heldEventsSize().bytes(), jobFingerprint),
-        new OffloadSettings(worker.stateMemory().bytes(), checkpoint.backupCount()));
+        new OffloadSettings(
+            worker.stateMemory().bytes(),
+            checkpoint.backupCount(),
+            worker.stateCapacity().bytes() > 0));
   }
 }

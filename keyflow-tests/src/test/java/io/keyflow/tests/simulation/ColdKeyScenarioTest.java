@@ -9,6 +9,7 @@ import io.keyflow.tests.simulation.fault.DiskFaultKind;
 import io.keyflow.tests.simulation.fault.DiskFaults;
 import io.keyflow.tests.simulation.fault.FaultInjector;
 import io.keyflow.tests.simulation.workload.CountingJob;
+import io.keyflow.testsupport.ExpectedFailure;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
@@ -33,6 +34,14 @@ class ColdKeyScenarioTest extends SimulationScenario {
     assertThat(driver.getStatus().workers())
         .allSatisfy(worker -> assertThat(worker.coldKeyCount()).isPositive());
     assertNoRollback();
+  }
+
+  @Test
+  @ExpectedFailure(bug = "small-segments", message = "objects for the cold keys")
+  void storesFewColdKeysOfManyKeyGroupsInFewObjects() {
+    startColdCluster(1);
+
+    assertThat(segments.sumMeter("cold.segments")).as("objects for the cold keys").isLessThan(16);
   }
 
   @Test

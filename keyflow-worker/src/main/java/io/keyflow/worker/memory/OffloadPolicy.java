@@ -23,6 +23,11 @@ public final class OffloadPolicy {
   /** Unlike the allocatable memory, the capacity ignores a temporary growth of the heap. */
   private static final double STATE_MEMORY_PER_CAPACITY = 1.1;
 
+  /**
+   * The leader places backups only within 75% of a configured capacity, with the worker's state.
+   */
+  private static final double STATE_MEMORY_PER_CONFIGURED_CAPACITY = 0.66;
+
   /** Of the capacity: what a worker may own after it has taken over from a lost machine. */
   private static final double MAX_CAPACITY_SHARE = 0.8;
 
@@ -122,11 +127,15 @@ public final class OffloadPolicy {
       return settings.stateMemoryBytes();
     }
     MemoryLimits limits = memory.getLimits();
+    double capacityFactor =
+        settings.hasConfiguredCapacity() && copyCount > 1
+            ? STATE_MEMORY_PER_CONFIGURED_CAPACITY
+            : STATE_MEMORY_PER_CAPACITY;
     return limits.stateCapacityBytes() == Long.MAX_VALUE
         ? Long.MAX_VALUE
         : (long)
             Math.min(
-                limits.stateCapacityBytes() * STATE_MEMORY_PER_CAPACITY,
+                limits.stateCapacityBytes() * capacityFactor,
                 limits.allocatableBytes() * MAX_ALLOCATABLE_SHARE);
   }
 

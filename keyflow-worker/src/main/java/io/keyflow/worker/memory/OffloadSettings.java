@@ -5,8 +5,10 @@ package io.keyflow.worker.memory;
  *
  * @param stateMemoryBytes {@code worker.state-memory}; 0 derives it from the {@link MemoryLimits}
  * @param backupCount {@code checkpoint.backup-count}
+ * @param hasConfiguredCapacity whether {@code worker.state-capacity} is set
  */
-public record OffloadSettings(long stateMemoryBytes, int backupCount) {
+public record OffloadSettings(
+    long stateMemoryBytes, int backupCount, boolean hasConfiguredCapacity) {
   /** Keeps all keys in memory. */
-  public static final OffloadSettings DISABLED = new OffloadSettings(Long.MAX_VALUE, 0);
+  public static final OffloadSettings DISABLED = new OffloadSettings(Long.MAX_VALUE, 0, false);
 }

@@ -79,7 +79,7 @@ final class TestWorker implements DataflowListener {
             new FailureSettings(worker.functionTimeout(), worker.heldEventsSize().bytes(), "test"),
             worker.stateMemory().bytes() == 0
                 ? OffloadSettings.DISABLED
-                : new OffloadSettings(worker.stateMemory().bytes(), 0));
+                : new OffloadSettings(worker.stateMemory().bytes(), 0, false));
     dataflow =
         new TaskGraph(
             environment,

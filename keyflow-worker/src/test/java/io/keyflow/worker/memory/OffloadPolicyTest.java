@@ -7,6 +7,7 @@ import io.keyflow.protocol.control.Assignment;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class OffloadPolicyTest {
   private static final long MIB = 1 << 20;
@@ -40,11 +41,20 @@ class OffloadPolicyTest {
       int workerCount, int machineCount, int backupCount, long expectedMebibytes) {
     var policy =
         new OffloadPolicy(
-            new OffloadSettings(0, backupCount),
+            new OffloadSettings(0, backupCount, false),
             quota,
             createAssignment(workerCount, machineCount));
 
     assertThat(policy.getLimitBytes()).isCloseTo(expectedMebibytes * MIB, withinPercentage(1));
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void staysWithinThePartOfAConfiguredCapacityThatAcceptsBackups(int backupCount) {
+    var policy =
+        new OffloadPolicy(new OffloadSettings(0, backupCount, true), quota, createAssignment(8, 8));
+
+    assertThat(policy.getLimitBytes() * (1 + backupCount)).isBetween(300 * MIB, 350 * MIB);
   }
 
   @Test
@@ -114,7 +124,7 @@ class OffloadPolicyTest {
 
   private OffloadPolicy createPolicy(int backupCount) {
     return new OffloadPolicy(
-        new OffloadSettings(100 * MIB, backupCount), quota, createAssignment(3, 3));
+        new OffloadSettings(100 * MIB, backupCount, false), quota, createAssignment(3, 3));
   }
 
   private static OffloadPolicy.Account openAccount(
