@@ -19,3 +19,18 @@
 - Scaling a worker's memory as 500 MB and 500 bytes a parcel left 43 MB of capacity at 400,000 parcels on three workers, because the JVM took about 450 MB. After a loss the survivors had no room for backups, and segments had about one key each. It is now 700 MB and 400 bytes.
 - The checker packed the attempt into 19 bits. A cluster that starts from a savepoint has an attempt of over a million, so the first run reported a million false violations.
 - The savepoint was deleted when the cluster had started, which is before its restore has finished.
+
+## A first small run
+
+400,000 parcels, 3 workers of 753 MB, 4,000 scans/s and 1,000 queries/s, with all processes on 4 cores of a shared machine at a load average of over 100. One run, whose times say little.
+It was valid: 313,549 parcels, 44,793 histories and 3,160 expiries matched the oracle.
+
+| Figure | Value |
+|---|---|
+| Cold keys; their compressed size; state in memory | 383,954; 462 MB; 51 MB |
+| Workers' disks, for two copies; the store | 1,551 MB; 594 MB |
+| Query p99, active and delivered parcels | 232 and 272 ms |
+| A machine's loss: all keys served; protected again | 1.0 s; 16 s |
+| A restart of all nodes: a leader; all keys served | 21.6 s; 35.0 s, with 37 MB of blocks from the disks and 7 MB from the store |
+
+In both runs with a restart, the final check took about as long as that outage. The probable cause is that the TTL does not count an outage, so the check waits for the last expiries. It waits for at most two minutes, so longer outages in one run may give a false violation.
