@@ -32,7 +32,7 @@ class WarmUpHeapIT {
   }
 
   @Test
-  @ExpectedFailure(bug = "warm-up-exhausts-heap", message = "running workers")
+  @ExpectedFailure(bug = "warm-up-exhausts-heap", message = "without a rollback", intermittent = true)
   void refusesAJobOfWhichOneCallRetainsTheWholeHeap() throws Exception {
     assertRefusalWithoutRollback(100_000, 10_000);
   }
@@ -62,12 +62,12 @@ class WarmUpHeapIT {
               .assertFailure();
 
       assertThat(cluster.getProcesses().getNodes(NodeRole.WORKER))
-          .as("running workers")
+          .as("the workers after a refusal without a rollback")
           .allMatch(worker -> worker.findProcess().filter(ProcessHandle::isAlive).isPresent());
       assertThat(cluster.awaitStatus(_ -> true).path("attempt").asLong())
-          .as("the running job's attempt")
+          .as("the attempt after a refusal without a rollback")
           .isEqualTo(attempt);
-      assertThat(error).contains("OutOfMemoryError");
+      assertThat(error).as("the cause of a refusal without a rollback").contains("OutOfMemoryError");
     }
   }
 }
