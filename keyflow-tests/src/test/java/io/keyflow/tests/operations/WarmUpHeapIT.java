@@ -32,7 +32,10 @@ class WarmUpHeapIT {
   }
 
   @Test
-  @ExpectedFailure(bug = "warm-up-exhausts-heap", message = "without a rollback", intermittent = true)
+  @ExpectedFailure(
+      bug = "warm-up-exhausts-heap",
+      message = "without a rollback",
+      intermittent = true)
   void refusesAJobOfWhichOneCallRetainsTheWholeHeap() throws Exception {
     assertRefusalWithoutRollback(100_000, 10_000);
   }
@@ -67,7 +70,9 @@ class WarmUpHeapIT {
       assertThat(cluster.awaitStatus(_ -> true).path("attempt").asLong())
           .as("the attempt after a refusal without a rollback")
           .isEqualTo(attempt);
-      assertThat(error).as("the cause of a refusal without a rollback").contains("OutOfMemoryError");
+      assertThat(error)
+          .as("the cause of a refusal without a rollback")
+          .contains("OutOfMemoryError");
     }
   }
 }

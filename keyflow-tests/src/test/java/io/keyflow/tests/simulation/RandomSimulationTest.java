@@ -155,6 +155,7 @@ class RandomSimulationTest {
           .as("line %d of the trace of seed %d", index, seed)
           .isEqualTo(expected.get(index));
     }
+    assertThat(actual).hasSameSizeAs(expected);
   }
 
   private static List<String> recordTrace(long seed) {
