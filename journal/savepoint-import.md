@@ -16,6 +16,9 @@ A block holds one key group, and the input has any order.
 Lines are parsed before they are spilled, on all cores. So the file has the binary form, and every error but a duplicate key precedes the first write to the target.
 Each key group then goes through an ordinary store, offload and snapshot, so the import has no second encoder of blocks or segments.
 
+One run with a heap of 128 MiB and `--hot-size 0B` imported 200,000 parcels of 32 scans, 818 MB of JSON, and their export had the same lines. It took 18 s and 41 CPU-seconds, on four cores of an overloaded machine
+with all files in memory. No larger input has been run, and the command has not been profiled.
+
 ## Parsing
 
 The job's `Codec.readJson` was the obvious parser, but it is not the inverse of the export. The export renders by the stored schema, without the job's classes, and `readJson` ignores unknown fields:
