@@ -69,6 +69,31 @@ class ListPrefixTest {
   }
 
   @Test
+  void movesNoElementTwiceWhenTwoBuildsOverlap() {
+    appendElements(100);
+    SegmentBuild first = writeSegment();
+    appendElements(100);
+    SegmentBuild second = writeSegment();
+
+    first.continueInstall();
+    second.continueInstall();
+
+    assertThat(readList()).isEqualTo(model);
+  }
+
+  @Test
+  void keepsAKeyHotWhosePrefixWasLoadedAfterTheCopyOfItsTail() {
+    appendElements(100);
+    test.offloadAllKeys();
+    SegmentBuild build = writeSegment();
+
+    assertThat(readInTransaction()).isEqualTo(model);
+    build.continueInstall();
+
+    assertThat(readList()).isEqualTo(model);
+  }
+
+  @Test
   void keepsAListWholeThatTransactionsRead() {
     for (int count = 0; count < 100; count++) {
       appendElements(10);
