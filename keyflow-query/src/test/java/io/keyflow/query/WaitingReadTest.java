@@ -17,6 +17,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -172,12 +173,19 @@ class WaitingReadTest {
       assertThat(connection.executeCommand("GET", "cold")).contains("key_length");
     }
 
-    await()
-        .until(
-            () ->
-                connection
-                    .executeCommand("HGET", "w", "?isolation=saved&timeout_ms=20")
-                    .contains("timed out"));
+    await().until(() -> readWithShortTimeout().contains("timed out"));
+  }
+
+  @Test
+  @Timeout(30)
+  void endsTheWaitsOfAPipelineSoonAfterItsClientMayHaveClosed() throws IOException {
+    connection.sendBytes(("HGET w " + SAVED + "\n").repeat(100));
+
+    connection.shutDownOutput();
+
+    assertThat(connection.readUntilClosed().lines())
+        .hasSize(100)
+        .allMatch(reply -> reply.startsWith("-TRYAGAIN The read has timed out"));
   }
 
   @Test
@@ -202,6 +210,10 @@ class WaitingReadTest {
 
     assertThat(connection.readReply()).startsWith("{\"key\":\"w\"");
     assertThat(connection.readReply()).startsWith("{\"key\":\"ahead\"");
+  }
+
+  private String readWithShortTimeout() throws IOException {
+    return connection.executeCommand("HGET", "w", "?isolation=saved&timeout_ms=20");
   }
 
   private static void acceptUnorderedReplies(RawConnection target) throws IOException {

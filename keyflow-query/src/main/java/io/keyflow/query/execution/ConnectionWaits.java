@@ -13,6 +13,7 @@ final class ConnectionWaits {
   private final Map<Long, WaitingReads.Read> readsById = new HashMap<>();
   private final StartedReads startedReads;
   private long lastId;
+  private boolean areReadsExpired;
 
   ConnectionWaits(WaitingReads waitingReads, WaitBudget budget, EventLoop eventLoop) {
     this.waitingReads = waitingReads;
@@ -34,6 +35,9 @@ final class ConnectionWaits {
               receiver.accept(reply, id);
             });
     readsById.put(id, read);
+    if (areReadsExpired) {
+      waitingReads.expireRead(read);
+    }
     waitingReads.awaitChange(read, wait);
     return id;
   }
@@ -44,6 +48,12 @@ final class ConnectionWaits {
 
   StartedReads getStartedReads() {
     return startedReads;
+  }
+
+  /** Ends the present and all later waits for conditions. */
+  void expireReads() {
+    areReadsExpired = true;
+    readsById.values().forEach(waitingReads::expireRead);
   }
 
   void cancelReads() {

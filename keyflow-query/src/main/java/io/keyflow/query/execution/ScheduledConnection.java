@@ -17,6 +17,7 @@ import java.util.ArrayDeque;
 import java.util.Objects;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -47,6 +48,9 @@ public abstract class ScheduledConnection extends ChannelInboundHandlerAdapter {
   private static final long MAX_TURN_NANOS = 1_000_000;
   private static final int MIN_BULK_PUSH_COUNT = 8;
   private static final int REPLY_CHUNK_BYTES = 32 * 1024;
+
+  /** Only a reply reveals that a client which has shut down its output has closed altogether. */
+  private static final long MAX_WAIT_MILLIS_AFTER_SHUTDOWN = 2_000;
 
   protected final Channel channel;
 
@@ -154,6 +158,9 @@ public abstract class ScheduledConnection extends ChannelInboundHandlerAdapter {
   public void userEventTriggered(ChannelHandlerContext context, Object event) {
     if (event instanceof ChannelInputShutdownEvent) {
       inputShutDown = true;
+      if (waits != null) {
+        scheduleExpiry(waits);
+      }
       onInput(0);
     }
   }
@@ -371,8 +378,18 @@ public abstract class ScheduledConnection extends ChannelInboundHandlerAdapter {
               scheduler.getWaitingReads(),
               scheduler.getPool().getWaitBudget(),
               channel.eventLoop());
+      if (inputShutDown) {
+        scheduleExpiry(waits);
+      }
     }
     return waits;
+  }
+
+  private void scheduleExpiry(ConnectionWaits expiring) {
+    var _ =
+        channel
+            .eventLoop()
+            .schedule(expiring::expireReads, MAX_WAIT_MILLIS_AFTER_SHUTDOWN, TimeUnit.MILLISECONDS);
   }
 
   private void addDetachedReply(ReadReply reply, long id) {

@@ -32,6 +32,7 @@ final class WaitingReads {
     private @Nullable Set<Read> waitSet;
     private @Nullable Future<?> deadlineTimer;
     private long chargedBytes;
+    private boolean isExpired;
     private boolean hasEnded;
 
     /**
@@ -73,7 +74,7 @@ final class WaitingReads {
   void awaitChange(Read read, ReadWait wait) {
     read.query.setWait(wait);
     long remainingNanos = read.startNanos + getTimeoutNanos(read) - System.nanoTime();
-    if (remainingNanos <= 0) {
+    if (remainingNanos <= 0 || read.isExpired) {
       refuseRead(read, "timed out");
     } else if (!tryChangeCharge(read, WaitBudget.estimateBytes(read.query, wait))) {
       finishRead(read, BUDGET_REFUSAL);
@@ -81,6 +82,14 @@ final class WaitingReads {
       read.deadlineTimer =
           read.eventLoop.schedule(() -> resumeRead(read), remainingNanos, NANOSECONDS);
       checkWait(read);
+    }
+  }
+
+  /** Makes the present the deadline of {@code read}, if it has conditions. */
+  void expireRead(Read read) {
+    read.isExpired = read.query.getOptions().hasConditions();
+    if (read.isExpired && read.waitSet != null) {
+      resumeRead(read);
     }
   }
 
