@@ -50,7 +50,13 @@ All figures are from 4 cores of a shared machine, with the `dense` workload, who
 | With 300,000 parcels and 100 MiB, manifests took over 10 s, and the store had 75,000 segments of 3.5 KB | The file store renamed each upload from one directory to another, which Linux serializes for a whole file system. Segment writes also took all blocking threads | Uploads are renamed within their directory, and a worker has 12 segment writes at a time |
 | The same | An offload took a third of a key group's hot bytes, and each compaction was another write | It takes half, and a compaction also offloads. The two gains were not measured |
 | In the simulation, a promotion waited for a store that had failed just before | The store failed between a segment's upload and its download by the backup, and the owner installed the stubs anyway | The owner checks the store after the backups have replied, and otherwise discards the segment |
+| With 60,000 parcels and 40 MiB, the input was paused nearly all the time, and almost every segment was a compaction | Planning one compaction visited all 5,461 key groups, and took 59% of the task's profile samples. So the task never filled its slots, and never got past the compactions to an offload | A selection compares 128 key groups in rotation, and offloads alternate with compactions during a pause. The gain was not measured |
 | With 150,000 parcels and 100 MiB, 20,000 scans/s did not keep up on a busy disk | About 4 KB for each write to the store | None |
 
-The last remains. A segment is at most half of one key group's hot state, and there are 16,384 key groups, so larger steps cannot help a small cluster.
+Before the change of the selection, with 150,000 parcels, 100 MiB, 8,000 scans/s and the store in memory, three workers saturated their two cores. After two losses of a machine they served again in 0.71 and 0.62 s,
+and every parcel was exact, but their answers were stale for 99 s and for over 120 s, so the run was invalid.
+
+Each worker derives its default from its own memory. An owner with more than its holder therefore stays without a backup. The leader knows all capacities, and should give every worker the share of the smallest.
+
+The last row remains. A segment is at most half of one key group's hot state, and there are 16,384 key groups, so larger steps cannot help a small cluster.
 The remedy is one object for the segments of many key groups. It needs an offset in each segment's address, and a retention that also compacts those objects.

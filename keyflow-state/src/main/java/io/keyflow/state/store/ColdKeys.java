@@ -42,6 +42,12 @@ public final class ColdKeys {
   /** After this time, a key group's entries that had to stay hot are examined again. */
   private static final long RESCAN_INTERVAL_MILLIS = 10_000;
 
+  /**
+   * A selection compares this many key groups, from where the previous one has ended, and more only
+   * until one qualifies. A scan of thousands would cost more than a small segment does.
+   */
+  private static final int CANDIDATE_COUNT = 128;
+
   private final TableSchema schema;
   private final StoreContents contents;
   private final KeyGroupDirectory directory;
@@ -59,6 +65,8 @@ public final class ColdKeys {
   private final List<SegmentBuild> builds = new ArrayList<>();
   private final Int2IntHashMap pinnedBytesByKeyGroup = new Int2IntHashMap(0);
   private long lastRescanMillis;
+  private int lastOffloadCandidate = NO_KEY_GROUP;
+  private int lastCompactionCandidate = NO_KEY_GROUP;
   private boolean hasColdKeys;
 
   /** {@code timerWrites} applies the timer writes that committed transactions have queued. */
@@ -179,14 +187,17 @@ public final class ColdKeys {
   }
 
   /**
-   * Returns the key group that has the most memory to offload and no pending segment, or {@link
+   * Returns the candidate that has the most memory to offload and no pending segment, or {@link
    * #NO_KEY_GROUP}.
    */
   public int selectOffloadKeyGroup() {
     BitSet busyKeyGroups = listBusyKeyGroups();
     int selectedId = NO_KEY_GROUP;
     long maxBytes = 0;
-    for (KeyGroup group : directory.listGroups()) {
+    int groupCount = directory.getGroupCount();
+    for (int index = 0; index < groupCount && (index < CANDIDATE_COUNT || maxBytes == 0); index++) {
+      KeyGroup group = directory.getGroupAfter(lastOffloadCandidate);
+      lastOffloadCandidate = group.getId();
       long hotBytes = getHotBytes(group);
       if (hotBytes > maxBytes && !busyKeyGroups.get(group.getId())) {
         selectedId = group.getId();
@@ -212,7 +223,12 @@ public final class ColdKeys {
   public List<SegmentUsage> planCompaction(int maxInputBytes) {
     BitSet busyKeyGroups = listBusyKeyGroups();
     var planner = new SegmentCompactionPlanner(maxInputBytes);
-    for (KeyGroup group : directory.listGroups()) {
+    int groupCount = directory.getGroupCount();
+    for (int index = 0;
+        index < groupCount && (index < CANDIDATE_COUNT || planner.getPlan().isEmpty());
+        index++) {
+      KeyGroup group = directory.getGroupAfter(lastCompactionCandidate);
+      lastCompactionCandidate = group.getId();
       StubTable stubs = group.getStubs();
       if (stubs != null && !busyKeyGroups.get(group.getId())) {
         planner.addKeyGroup(stubs);

@@ -42,6 +42,16 @@ final class KeyGroupDirectory {
     return id < 0 ? null : getGroup(id);
   }
 
+  int getGroupCount() {
+    return ids.cardinality();
+  }
+
+  /** Returns the key group that follows {@code id} cyclically. There must be one. */
+  KeyGroup getGroupAfter(int id) {
+    int nextId = ids.nextSetBit(id + 1);
+    return getGroup(nextId < 0 ? ids.nextSetBit(0) : nextId);
+  }
+
   List<KeyGroup> listGroups() {
     var list = new ArrayList<KeyGroup>(ids.cardinality());
     for (int id = ids.nextSetBit(0); id >= 0; id = ids.nextSetBit(id + 1)) {

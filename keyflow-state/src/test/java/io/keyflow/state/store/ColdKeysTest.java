@@ -10,6 +10,7 @@ import io.keyflow.state.StateLayout;
 import io.keyflow.state.StateLayout.Slot;
 import io.keyflow.state.cold.ColdAddress;
 import io.keyflow.state.cold.ColdRecord;
+import io.keyflow.state.cold.SegmentFormat;
 import io.keyflow.state.cold.SegmentUsage;
 import java.util.ArrayList;
 import java.util.List;
@@ -285,6 +286,37 @@ class ColdKeysTest {
       assertThat(statistics.segmentCount()).isLessThan(30);
     }
     assertThat(test.segments.getWrittenBytes()).isLessThan(4 * offloadedBytes);
+  }
+
+  @Test
+  void selectionsReachEveryOneOfManyKeyGroups() {
+    try (var large = new TestStore(1000)) {
+      ColdKeys coldKeys = large.store.getColdKeys();
+      for (int index = 0; index < 4000; index++) {
+        large.addElement("k" + index, TestStore.LIST, ELEMENT);
+      }
+
+      for (int keyGroup = coldKeys.selectOffloadKeyGroup();
+          keyGroup != ColdKeys.NO_KEY_GROUP;
+          keyGroup = coldKeys.selectOffloadKeyGroup()) {
+        large.segments.offloadKeys(large.store, keyGroup, Long.MAX_VALUE);
+      }
+      assertThat(coldKeys.getStatistics().coldKeyCount()).isEqualTo(4000);
+
+      for (int index = 0; index < 4000; index++) {
+        if (index % 5 != 0) {
+          large.addElement("k" + index, TestStore.LIST, ELEMENT);
+        }
+      }
+      for (var plan = coldKeys.planCompaction(1 << 20);
+          !plan.isEmpty();
+          plan = coldKeys.planCompaction(1 << 20)) {
+        large.segments.compactSegments(large.store, plan);
+      }
+      var statistics = coldKeys.getStatistics();
+      assertThat(statistics.segmentBytes() - statistics.segmentCount() * SegmentFormat.HEADER_BYTES)
+          .isLessThan(2 * statistics.liveBytes());
+    }
   }
 
   @Test

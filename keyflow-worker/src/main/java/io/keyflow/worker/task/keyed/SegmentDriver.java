@@ -104,6 +104,7 @@ final class SegmentDriver {
 
   private long nextMeasurementNanos = Long.MIN_VALUE;
   private long nextListingNanos = Long.MIN_VALUE;
+  private boolean wasCompaction;
   private long nextOffloadNanos = Long.MIN_VALUE;
   private long nextCompactionNanos = Long.MIN_VALUE;
 
@@ -200,7 +201,10 @@ final class SegmentDriver {
     if (pending.size() >= maxPendingCount || sumOffloadBytes() >= MAX_PENDING_BYTES) {
       return false;
     }
-    List<SegmentUsage> inputs = planCompaction(nowNanos);
+    // A paused input adds no garbage, and a compaction's key group may have little to offload.
+    boolean defersCompaction = needsOffload && pauseUpdateNanos != NOT_PAUSED && wasCompaction;
+    List<SegmentUsage> inputs = defersCompaction ? List.of() : planCompaction(nowNanos);
+    wasCompaction = !inputs.isEmpty();
     if (inputs.isEmpty() && !needsOffload) {
       return false;
     }
