@@ -112,8 +112,11 @@ public final class CallGuard {
       throw error;
     }
     if (growthCheck.getAsBoolean()) {
-      throw new OutOfMemoryError(
-          "The job retains over half of the worker's free heap. If it needs that much, give the workers a larger heap, or use --skip-warm-up");
+      error =
+          new OutOfMemoryError(
+              "The job retains over half of the worker's free heap. If it needs that much, give the workers a larger heap, or use --skip-warm-up");
+      heapExhaustion = error;
+      throw error;
     }
   }
 
@@ -128,7 +131,7 @@ public final class CallGuard {
     CALL_NUMBER.setOpaque(this, callNumber + 1);
     // A flag that the job's code leaves set would fail later calls and end every wait of the task.
     var _ = Thread.interrupted();
-    if (failure instanceof OutOfMemoryError error) {
+    if (failure instanceof OutOfMemoryError error && !error.equals(heapExhaustion)) {
       HeapExhaustion.haltIfPermanent(error);
       heapExhaustion = heapGrowthCheck == null ? null : error;
     }

@@ -24,7 +24,9 @@ public final class HeapExhaustion {
 
   /** Returns a check of whether the live objects have taken over half of the heap that is free. */
   public static BooleanSupplier createGrowthCheck() {
-    long limitBytes = (getUsedBytes() + Runtime.getRuntime().maxMemory()) / 2;
+    long maxBytes = Runtime.getRuntime().maxMemory();
+    // The used bytes include garbage, which must not move the limit to a full heap.
+    long limitBytes = Math.min((getUsedBytes() + maxBytes) / 2, maxBytes * 3 / 4);
     return () -> exceedsLiveBytes(limitBytes);
   }
 
