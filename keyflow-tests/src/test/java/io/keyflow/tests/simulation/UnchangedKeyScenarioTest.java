@@ -8,7 +8,7 @@ import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** R4. The cluster's {@code RollbackChecker} compares each answer with all earlier ones. */
 class UnchangedKeyScenarioTest extends SimulationScenario {
@@ -67,10 +67,12 @@ class UnchangedKeyScenarioTest extends SimulationScenario {
     driver.verifyFinalState();
   }
 
+  /** With one backup, an immediate second loss needs the store, and so allows no early answer. */
   @ParameterizedTest
-  @ValueSource(ints = {1, 30, 300})
-  void keepsChangedKeysWaitingAcrossAFurtherAttempt(int delayMillis) {
-    startCluster(5, 5, Map.of());
+  @CsvSource({"1, 1, 0", "30, 1, 1", "300, 1, 1", "1, 2, 1", "30, 2, 1"})
+  void keepsChangedKeysWaitingAcrossAFurtherAttempt(
+      int delayMillis, String backupCount, long minEarlyAnswerCount) {
+    startCluster(5, 5, Map.of("checkpoint.backup-count", backupCount));
     probeKeysContinually();
     cluster.getProducer().raiseRate();
     events.runFor(Duration.ofMillis(730));
@@ -84,7 +86,7 @@ class UnchangedKeyScenarioTest extends SimulationScenario {
     runForSeconds(2);
 
     assertThat(getAttempt()).isEqualTo(3);
-    assertThat(getEarlyAnswerCount()).isPositive();
+    assertThat(getEarlyAnswerCount()).isGreaterThanOrEqualTo(minEarlyAnswerCount);
     listSplits().forEach(cluster.getSource()::resumeSplit);
     driver.verifyFinalState();
   }
