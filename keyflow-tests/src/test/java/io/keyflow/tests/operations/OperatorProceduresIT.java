@@ -81,6 +81,8 @@ class OperatorProceduresIT {
       Path store = cluster.getStoreDirectory();
       StoredObjects.corruptLatestObject(
           store, new ManifestStore(new FileSystemStore(store)).findManifestName(corruptId));
+      // The worker's disk has an intact copy.
+      Files.move(directory.resolve("worker-0"), directory.resolve("lost-disk"));
       cluster.restartNodes(NodeRole.WORKER);
       assertThat(cluster.awaitWaitReason("CHECKPOINT_UNREADABLE"))
           .contains("fails its checksum", "keyflow restore");
