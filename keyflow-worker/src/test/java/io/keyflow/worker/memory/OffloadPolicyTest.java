@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.withinPercentage;
 
 import io.keyflow.protocol.control.Assignment;
+import io.keyflow.testsupport.ExpectedFailure;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -12,13 +13,13 @@ import org.junit.jupiter.params.provider.ValueSource;
 class OffloadPolicyTest {
   private static final long MIB = 1 << 20;
 
-  private final MemoryQuota quota = new MemoryQuota(new FixedMemory(), 1);
+  private final MemoryQuota quota = new MemoryQuota(new FixedMemory(1000 * MIB), 1);
 
-  /** A worker that has 1,000 MiB beside its JVM. */
-  private static final class FixedMemory implements WorkerMemory {
+  /** A worker that has {@code allocatableBytes} beside its JVM. */
+  private record FixedMemory(long allocatableBytes) implements WorkerMemory {
     @Override
     public MemoryLimits getLimits() {
-      return new MemoryLimits(1000 * MIB, 500 * MIB, "test");
+      return new MemoryLimits(allocatableBytes, allocatableBytes / 2, "test");
     }
 
     @Override
@@ -55,6 +56,22 @@ class OffloadPolicyTest {
         new OffloadPolicy(new OffloadSettings(0, backupCount, true), quota, createAssignment(8, 8));
 
     assertThat(policy.getLimitBytes() * (1 + backupCount)).isBetween(300 * MIB, 350 * MIB);
+  }
+
+  /** The leader places a backup only within 62% of its holder's memory. */
+  @Test
+  @ExpectedFailure(bug = "cold-keys-without-backup", message = "the holder's state and backup")
+  void keepsNoMoreKeysHotThanASmallerHolderCanBackUp() {
+    var settings = new OffloadSettings(0, 1, false);
+    var holderQuota = new MemoryQuota(new FixedMemory(500 * MIB), 1);
+    var owner = new OffloadPolicy(settings, quota, createAssignment(4, 4));
+    var holder = new OffloadPolicy(settings, holderQuota, createAssignment(4, 4));
+
+    holderQuota.getBackupMemory().setBackupBytes(owner.getLimitBytes());
+
+    assertThat(holder.getLimitBytes() + owner.getLimitBytes())
+        .as("the holder's state and backup")
+        .isLessThan(310 * MIB);
   }
 
   @Test
