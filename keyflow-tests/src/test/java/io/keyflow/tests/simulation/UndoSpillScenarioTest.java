@@ -15,14 +15,21 @@ class UndoSpillScenarioTest extends SimulationScenario {
   private final List<String> readNames = new ArrayList<>();
   private SimulatedDisk disk;
 
-  /** Without the log and backups, the undo logs cover up to ten seconds. */
+  /** Without the log and backups, the undo logs cover up to ten seconds. No key is cold. */
   @BeforeEach
   void startClusterWithLittleMemory() {
     startCluster(
         3,
         1,
         configureLog(
-            false, Map.of("checkpoint.backups", "false", "worker.state-capacity", "200KiB")));
+            false,
+            Map.of(
+                "checkpoint.backups",
+                "false",
+                "worker.state-capacity",
+                "200KiB",
+                "worker.state-memory",
+                "1GiB")));
     cluster.getProducer().raiseRate();
     disk = cluster.getDisk(0);
     disk.setReadListener(readNames::add);
