@@ -106,6 +106,11 @@ class RandomSimulationTest {
   }
 
   @Test
+  void savesNoExpiryFromTheSourceTimeOfALeavingWorker() {
+    assertThat(listFailures(531)).isEmpty();
+  }
+
+  @Test
   void lowersNoProtectionWithACheckpoint() {
     assertThat(listFailures(4_213_902)).isEmpty();
   }

@@ -159,7 +159,10 @@ final class StageClocks {
     long admittedMillis =
         admitSourceTime(
             Math.max(barrier.sourceTimeMillis(), selectForcedSourceTime(previousJobMillis)));
-    saved.setSourceTimeMillis(Math.max(saved.getSourceTimeMillis(), admittedMillis));
+    // A leaving worker's barrier lacks the other workers' input, so its time is not the stage's.
+    if (!keyGroups.isEmpty()) {
+      saved.setSourceTimeMillis(Math.max(saved.getSourceTimeMillis(), admittedMillis));
+    }
     recordExpiredTime();
     if (admittedMillis != Long.MIN_VALUE) {
       expiryLimits.forEach(limit -> applyLimit(limit, Long.MAX_VALUE));
