@@ -1,7 +1,7 @@
 # Cold keys in the store
 
 [state-on-disk](state-on-disk.md) explains why a segment is durable before any stub refers to it. This entry covers the stubs, the records and long lists.
-All times are CPU time of one thread, on a machine that was shared and overloaded, so they are upper bounds. Segments were on the heap, so no figure includes I/O.
+Unless a section says otherwise, times are CPU time of one thread, on a machine that was shared and overloaded, so they are upper bounds. Segments were on the heap, so no figure includes I/O.
 
 ## The stub
 
@@ -43,6 +43,26 @@ The larger run spent as long on planning compactions as on copying keys, 1.4 ms 
 
 A base was replaced after at most 63 snapshots, which for an idle key group of stubs repeats the same bytes. Such a base may now be four times as old.
 A greater factor would lengthen the manifests and the restores, which list and read each delta.
+
+## A job that fits in memory
+
+`keyflow bench --profile dense --duration 20s --fault lose-machine,restart-all` ran alternately on 985ad244 and ee4c68f8, on an otherwise idle machine with 32 AMD EPYC cores. All runs were valid.
+The commits also differ in indexes, sorted maps, conditional reads and the disk cache, so no difference can be attributed to cold keys alone.
+
+| | Before | After |
+|---|---|---|
+| Worker cores | 4.40, 4.48, 4.71 | 4.52, 4.16, 4.39 |
+| Resident memory, GB | 16.7, 16.8, 17.5 | 16.5, 18.1, 18.0 |
+| Query p99, ms | 1.95, 2.10, 2.42 | 2.02, 1.88, 2.24 |
+| Freshness p99, ms | 25.9, 26.6, 27.1 | 25.5, 24.8, 26.9 |
+| A machine's loss: recovery, s | 0.37, 0.42, 0.45 | 0.43, 0.42, 0.42 |
+| A machine's loss: serving, s | 0.45, 0.46, 0.50 | 0.47, 0.48, 0.47 |
+| Restart of all nodes: recovery, s | 16.8, 17.3, 18.6 | 19.5, 30.0, 22.5 |
+| Restart of all nodes: serving, s | 10.4, 10.3, 10.2 | 12.1, 14.0, 12.9 |
+| Its attempt: committed after, s | 0.29, 0.32, 0.32 | 0.99, 0.91, 1.06 |
+| Its attempt: restored after, s | 4.0, 4.2, 4.4 | 6.5, 7.0, 7.4 |
+
+The steady state and a machine's loss cost no measurable time. The median of the resident memory is 7% higher, and the restart was slower in every run. Neither cause was examined in these runs.
 
 ## Long lists
 
