@@ -4,6 +4,7 @@ import io.keyflow.api.codec.ByteReader;
 import io.keyflow.api.codec.ByteWriter;
 import io.keyflow.api.codec.Codec;
 import io.keyflow.api.codec.Codecs;
+import io.keyflow.api.codec.JsonReader;
 import io.keyflow.api.codec.JsonWriter;
 import io.keyflow.api.codec.Schema;
 import io.keyflow.api.function.KeyedContext;
@@ -63,8 +64,22 @@ final class IndexStage<S, V> implements KeyedFunction<Change, Void> {
     }
 
     @Override
+    public Element<T> readJson(JsonReader input) {
+      T value = codec.readJson(input);
+      var output = new ByteWriter();
+      codec.encode(value, output);
+      return new Element<>(output.toByteArray(), value);
+    }
+
+    @Override
     public Schema getSchema() {
       return codec.getSchema();
+    }
+
+    /** An element's bytes are an array, whatever its value is. */
+    @Override
+    public boolean hasImmutableValues() {
+      return false;
     }
   }
 
