@@ -1,6 +1,6 @@
 # Bug 65: 100,000 keys that fail at once delay healthy keys
 
-Found in the measurements of [held-events.md](held-events.md). **It is reduced, but open.** No event is lost, and `lag_ms` shows the delay.
+Found in the measurements of [held-events.md](../held-events.md). **It is reduced, but open.** No event is lost, and `lag_ms` shows the delay.
 
 **Cause.** A task learns that a key is healthy only by applying its event, which follows the failing ones. In a profile, holding keys took 70% of the keyed tasks' time, and retries 8%.
 

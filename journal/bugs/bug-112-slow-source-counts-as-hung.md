@@ -1,6 +1,6 @@
 # Bug 112: a backlog behind a slow source function counted as a hung task
 
-**Found by** the chaos runs of [fleet-recovery](fleet-recovery.md).
+**Found by** the chaos runs of [fleet-recovery](../fleet-recovery.md).
 
 **Symptom.** In `kill-worker-under-backlog`, three or four more attempts followed each kill, each for "a task that has been hung". Keys waited for up to 6.6 s (limit 5 s).
 

@@ -1,6 +1,6 @@
 # Bug 109: `lag_ms` lost time that passed between workers
 
-Found by [lease-witness](lease-witness.md) and [audit-moves-and-guards](audit-moves-and-guards.md). A tester (a model) showed the last part on real processes:
+Found by [lease-witness](../lease-witness.md) and [audit-moves-and-guards](../audit-moves-and-guards.md). A tester (a model) showed the last part on real processes:
 after a handoff to a worker whose wall clock was 60 s behind, `lag_ms` was 4,465 for a backlog of 18,906 ms.
 
 | Part | Cause | Fix | Test |

@@ -1,6 +1,6 @@
 # Bug 112: a cold cluster left pipelined queries unanswered for seconds
 
-**Found by** the chaos runs of [fleet-recovery](fleet-recovery.md) and [quorum-leases](quorum-leases.md), and by a tester's recorder of requests. [The row's other fault](bug-112-slow-source-counts-as-hung.md) has another cause.
+**Found by** the chaos runs of [fleet-recovery](../fleet-recovery.md) and [quorum-leases](../quorum-leases.md), and by a tester's recorder of requests. [The row's other fault](bug-112-slow-source-counts-as-hung.md) has another cause.
 
 **Symptom.** `old-coordinator-disk`, as a cold cluster's first fault, left keys unanswered for 2.2 s (limit 1 s). After a restart of all nodes, status said `RUNNING` while pipelined connections got 6 to 100 answers a second.
 

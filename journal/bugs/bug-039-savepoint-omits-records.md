@@ -1,6 +1,6 @@
 # Bug 39: a savepoint omitted the rejected records
 
-**Found by:** A model, in [command-outcomes.md](command-outcomes.md).
+**Found by:** A model, in [command-outcomes.md](../command-outcomes.md).
 
 **Symptom:** A job that moved by a savepoint lost them.
 

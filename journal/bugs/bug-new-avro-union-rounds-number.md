@@ -12,4 +12,4 @@
 
 **Cost:** Two `BigDecimal`s for each double within a union that has a map branch.
 
-**Since 0.3.0,** [indistinguishable-values](indistinguishable-values.md) replaces what is open above.
+**Since 0.3.0,** [indistinguishable-values](../indistinguishable-values.md) replaces what is open above.

@@ -13,4 +13,4 @@
 **Still open: `nested-optional-types`.** 32 of those records still change. In those examined, two empty values share a JSON form, or the outer type is `@Nullable`, which Jackson's types do not show.
 Distinct forms would change the JSON of existing views. `distinguishesTheEmptyValuesOfNestedOptionalTypes` is an expected failure.
 
-**Since 0.3.0,** [indistinguishable-values](indistinguishable-values.md) replaces what is open above.
+**Since 0.3.0,** [indistinguishable-values](../indistinguishable-values.md) replaces what is open above.

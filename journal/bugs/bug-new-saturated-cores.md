@@ -1,6 +1,6 @@
 # `restart-on-saturated-cores` and `join-on-saturated-cores`
 
-Their later fixes are in [eviction-table](eviction-table.md#saturated-cores).
+Their later fixes are in [eviction-table](../eviction-table.md#saturated-cores).
 
 **Found by** a tester (a model), in recorded runs. A developer (a model) repeated them with that recorder: 9 nodes, Kafka, the clients and two busy loops on 4 cores.
 

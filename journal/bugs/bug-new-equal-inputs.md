@@ -20,4 +20,4 @@ The same holds for the removal of an equal input after 0.2.0, which stored neith
 
 **Test:** `HeldEventInputTest`, with the swap as an expected failure.
 
-**Since 0.3.0,** [indistinguishable-values](indistinguishable-values.md) replaces what is open above.
+**Since 0.3.0,** [indistinguishable-values](../indistinguishable-values.md) replaces what is open above.

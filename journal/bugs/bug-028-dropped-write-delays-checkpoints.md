@@ -1,6 +1,6 @@
 # Bug 28: a dropped S3 write delayed checkpoints after an outage
 
-**Found by:** An audit by a model ([audit-ingestion.md](audit-ingestion.md)).
+**Found by:** An audit by a model ([audit-ingestion.md](../audit-ingestion.md)).
 
 **Symptom:** A write that was sent just before the store returned waited for a timeout of up to 160 s.
 

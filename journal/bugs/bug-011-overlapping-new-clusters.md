@@ -1,6 +1,6 @@
 # Bug 11: Two new clusters that list each other's coordinators are taken for one
 
-[The entry on node identity](node-identity.md) named it. With real Ratis members and the lists [A, B, C] and [A, B, D], 0.2.0 elected a leader although A had one list and B the other.
+[The entry on node identity](../node-identity.md) named it. With real Ratis members and the lists [A, B, C] and [A, B, D], 0.2.0 elected a leader although A had one list and B the other.
 
 **Cause.** Before a cluster has an ID, nothing compared whom its members take for each other.
 

@@ -19,4 +19,4 @@ This is an argument. None of these was implemented.
 
 **Test.** `AvroFormatsTest.keepsOrRefusesAnAbsentComponent` is an expected failure.
 
-**Since 0.3.0,** [indistinguishable-values](indistinguishable-values.md) replaces what is open above.
+**Since 0.3.0,** [indistinguishable-values](../indistinguishable-values.md) replaces what is open above.
