@@ -2,7 +2,7 @@
 
 Design decisions with their measurements and failed options. [docs/](../docs/architecture.md) describes the current system.
 
-Each bug of 0.2.0 has a file of its own, which the table omits: `bug-NNN-*.md` by its number in the list of known bugs, or `bug-new-*.md` if it was found later.
+[bugs/](bugs/) has a file for each single bug: `bug-NNN-*.md` by its number in the list of known bugs, or `bug-new-*.md` if it was found later.
 
 | Area | Entry | Subject |
 |---|---|---|
@@ -14,6 +14,9 @@ Each bug of 0.2.0 has a file of its own, which the table omits: `bug-NNN-*.md` b
 | | [fleet-0.3.0](fleet-0.3.0.md) | Ten losses and two deployments on 200 noisy workers, and today's bottlenecks |
 | | [where-the-time-goes](where-the-time-goes.md) | Each phase of a recovery on 200 workers beside its limit, and the tail that degraded machines cause |
 | | [figures-before-0.2.0](figures-before-0.2.0.md) | Moves and fleet figures of the two builds of 0.1.0 |
+| | [figures-before-0.3.0](figures-before-0.3.0.md) | The figures of 0.1.0 to 0.2.1, the peers and the read interfaces |
+| | [changes-before-0.3.0](changes-before-0.3.0.md) | Every fix and change of 0.1.0 to 0.2.1 |
+| | [thresholds](thresholds.md) | The constants and special cases of the heuristics |
 | | [baseline](baseline.md) | The figures with which later changes are compared |
 | | [recovery-time](recovery-time.md) | The phases of a recovery, and each fast path's own gain |
 | | [fleet-recovery](fleet-recovery.md) | Machine losses on 200 workers, and where their CPU time went |

@@ -31,7 +31,7 @@ A part above 8 MiB bypasses the writers. It then is worth its own request, and a
 
 ## Cost
 
-[Performance](../docs/performance.md#the-checkpoint-log) compares recoveries and CPU time with 0.2.1. After the loss of two machines, the restore ended after 1.3 to 2.2 s, against 1.3 to 1.5 s in 0.2.1.
+[Performance](../docs/performance.md#steady-state) compares recoveries and CPU time with 0.2.1. After the loss of two machines, the restore ended after 1.3 to 2.2 s, against 1.3 to 1.5 s in 0.2.1.
 It now dominates: it applies up to 13 s of entries to the snapshot, which is cheaper than replaying that input, but not free.
 
 The table has one run each of commit 3522363f on `dense`, with `checkpoint.save-interval` at 1 s and at 10 s. A cluster with a file store and one with MinIO ran at the same time, on 16 cores each and one disk.

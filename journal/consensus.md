@@ -73,7 +73,7 @@ With that delay, the cluster now stayed in term 1, saved 2 checkpoints in 30 s a
 Ratis has no setter for its timeouts, so `ElectionTimeouts` replaces a final field by reflection.
 
 Ratis forces no directory. Forcing it at every write would double the fsyncs, so `LogDirectory` forces it only if a file name or the vote has changed: before a vote counts, and before each flush of the log.
-The guess that a segment could be created and closed between two flushes was [wrong](bug-010-unsynced-segment.md).
+The guess that a segment could be created and closed between two flushes was [wrong](bugs/bug-010-unsynced-segment.md).
 
 Ratis' own event loop groups, which a custom channel factory needs, made closing a member take seconds. The Raft port now has groups that are never shut down.
 

@@ -91,7 +91,7 @@ A stalled disk stops the leader, and only the leader granted leases then. So que
 ## The release against c92d8e4
 
 0777f5f7 after `keyflow train`, and c92d8e4, each with its own generator and client. One cluster ran at a time, on 24 of 32 otherwise idle EPYC vCPUs, with files on tmpfs.
-[docs/performance.md](../docs/performance.md#hardware-and-commands) has the commands. The runs are in their order, and all were valid, without a needless rollback.
+[docs/performance.md](figures-before-0.3.0.md#hardware-and-commands) has the commands. The runs are in their order, and all were valid, without a needless rollback.
 
 | Commit | Seed | Recovery, s | Queries not good | Longest wait, ms | Cores | Resident GB | Query p99 / p99.9, ms | Freshness p99, ms |
 |---|---|---|---|---|---|---|---|---|
@@ -116,7 +116,7 @@ All three rates are below c92d8e4's 391,000 per CPU-second, which is from anothe
 ## The published figures of 0.2.0
 
 Each worker has a network namespace of its own, and a machine's loss drops all its packets. The busiest partition carries 22% of the scans. Version 0.2.0, after `keyflow train`, ran alternately
-with c92d8e4 on [machine C](../docs/performance.md#hardware-and-commands). Each had three new clusters with one loss each, so every recovery ran cold code. In every run the checker found no violation, all 3M parcels
+with c92d8e4 on [machine C](figures-before-0.3.0.md#hardware-and-commands). Each had three new clusters with one loss each, so every recovery ran cold code. In every run the checker found no violation, all 3M parcels
 equalled the oracle, and no rollback was needless. [The journal](dense-with-backups.md#the-release-against-c92d8e4) lists each run.
 
 | A machine's loss | 0.2.0 | c92d8e4 | Target |

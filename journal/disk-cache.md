@@ -2,7 +2,7 @@
 
 ## The problem
 
-A restart of all nodes read the whole state from the store: 12.3 s for 5.5 GB on a fleet, at the store's limit ([bug 111](bug-111-large-restart.md)). A task that outgrew its undo log needed the store although backups existed ([bug 110](bug-110-needless-fallback.md)).
+A restart of all nodes read the whole state from the store: 12.3 s for 5.5 GB on a fleet, at the store's limit ([bug 111](bugs/bug-111-large-restart.md)). A task that outgrew its undo log needed the store although backups existed ([bug 110](bugs/bug-110-needless-fallback.md)).
 
 ## Checkpoint blocks
 

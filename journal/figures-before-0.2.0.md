@@ -6,7 +6,7 @@ These were the manual's sections until 0.2.0 replaced them. "0.1.0" means commit
 
 No run had a rollback or a violation, and all parcels equalled the oracle. The longest wait includes retries.
 
-| [Measure](../docs/benchmarking.md#moves) | Duration | Good queries | Longest wait | Target |
+| [Measure](../docs/benchmarking.md) | Duration | Good queries | Longest wait | Target |
 |---|---|---|---|---|
 | Rolling restart, `dense` with backups, 1 run | 72 s | All 4.3M | 65 ms | 99.99% good: met |
 | Rolling restart, `dense`, 3 runs | 60-65 s | All 11.2M | 35, 56 and 84 ms | 99.99% good: met |

@@ -15,7 +15,7 @@ A staging cluster that listed one of production's coordinators caused up to 115 
 
 Our transport sends the ID in a first frame, and does not wait for the peer's. Ratis has no hook for the headers of its gRPC clients, so the ID is an unknown protobuf field of each request.
 A coordinator with an empty log adopts the ID in the poll of the start-up gate. Before a new cluster has an ID, a member accepts only the random process IDs that it has found at its peers' addresses.
-Two clusters that start for the first time together, and list each other's coordinators in both directions, were taken for one until [0.2.1](bug-011-overlapping-new-clusters.md).
+Two clusters that start for the first time together, and list each other's coordinators in both directions, were taken for one until [0.2.1](bugs/bug-011-overlapping-new-clusters.md).
 
 A worker used to exit when any leader rejected its cluster ID, so a reused address could stop a whole cluster. It now needs a majority of foreign coordinators.
 
@@ -33,7 +33,7 @@ For a share that is unmounted later, the leader lists each checkpoint's objects 
 ## Role
 
 Only a worker's certificate is marked, so those of c92d8e4 and of other authorities keep both roles. Workers still have to verify the admin token, because it may read state; they get its SHA-256 digest.
-Until [0.2.1](bug-009-raft-certificate-roles.md), Raft's clients checked only the server's host name, not its role.
+Until [0.2.1](bugs/bug-009-raft-certificate-roles.md), Raft's clients checked only the server's host name, not its role.
 
 ## Unfinished handshakes
 

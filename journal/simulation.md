@@ -261,4 +261,4 @@ Each mutation was compiled by itself. A check in parentheses is the one that fai
 \* It survived until a test was added for it.
 
 One mutation survives: a stream that ignores `interruptedKeyGroups`. Each acknowledged barrier and each plan also forget a key group that the worker no longer owns,
-so it matters only if a key group leaves and returns between two of them, which no test arranged until [bug 137](bug-137-interrupted-backup-stream.md).
+so it matters only if a key group leaves and returns between two of them, which no test arranged until [bug 137](bugs/bug-137-interrupted-backup-stream.md).

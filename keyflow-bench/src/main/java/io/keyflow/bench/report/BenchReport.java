@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.node.ArrayNode;
 import tools.jackson.databind.node.ObjectNode;
 
-/** Computes the JSON result of a benchmark. docs/benchmarking.md defines each field. */
+/** Computes the JSON result of a benchmark. docs/formats/benchmark-result.md defines each field. */
 public final class BenchReport {
   private static final double MAX_LATE_SHARE = 0.01;
 

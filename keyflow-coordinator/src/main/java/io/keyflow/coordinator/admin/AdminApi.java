@@ -11,7 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 
-/** The routes of the admin API. docs/operations.md describes them. */
+/** The routes of the admin API. docs/admin-api.md describes them. */
 public record AdminApi(
     CoordinatorOperations coordinator,
     SavepointProcedure savepoints,

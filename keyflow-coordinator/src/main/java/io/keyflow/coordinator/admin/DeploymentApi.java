@@ -17,7 +17,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 
-/** The routes that deploy a job. docs/operations.md describes them. */
+/** The routes that deploy a job. docs/admin-api.md describes them. */
 public record DeploymentApi(
     Coordinator coordinator, JarUploads uploads, Executor blockingExecutor) {
   /** In Base64, a part fits into the greatest body that the other routes accept. */

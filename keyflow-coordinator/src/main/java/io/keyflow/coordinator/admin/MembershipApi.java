@@ -15,7 +15,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 
-/** The routes that list, add and remove coordinators. docs/operations.md describes them. */
+/** The routes that list, add and remove coordinators. docs/admin-api.md describes them. */
 public record MembershipApi(Coordinator coordinator) {
   /** {@code change} is the phase of the member's addition or removal, or empty text. */
   record Member(
