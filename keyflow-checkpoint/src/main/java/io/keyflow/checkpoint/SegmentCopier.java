@@ -17,7 +17,9 @@ public final class SegmentCopier {
   /** An object store needs this many requests at once to fill a network link. */
   private static final int THREAD_COUNT = 32;
 
-  private static final int MAX_BUFFERED_BYTES = 32 << 20;
+  /** An eighth of the heap. An imported segment has several megabytes. */
+  private static final int MAX_BUFFERED_BYTES =
+      Math.clamp(Runtime.getRuntime().maxMemory() / 8, 32 << 20, 256 << 20);
 
   @FunctionalInterface
   private interface SegmentConsumer {
