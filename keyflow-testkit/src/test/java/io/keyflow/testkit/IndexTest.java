@@ -7,7 +7,13 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.keyflow.api.Job;
 import io.keyflow.api.JobBuilder;
 import io.keyflow.api.Stage;
+import io.keyflow.api.codec.ByteReader;
+import io.keyflow.api.codec.ByteWriter;
+import io.keyflow.api.codec.Codec;
 import io.keyflow.api.codec.Codecs;
+import io.keyflow.api.codec.JsonReader;
+import io.keyflow.api.codec.JsonWriter;
+import io.keyflow.api.codec.Schema;
 import io.keyflow.api.evolution.JobComparison;
 import io.keyflow.api.evolution.Removals;
 import io.keyflow.api.function.KeyedContext;
@@ -128,6 +134,23 @@ class IndexTest {
           .hasMessageContainingAll("Index 'at'", "the limit is 65535");
 
       assertThat(listKeys(harness, "A")).containsExactly("a");
+    }
+  }
+
+  @Test
+  void refusesReadsInsteadOfRejectingAChangeOfTheIndex() {
+    try (var harness =
+        createHarness(
+            stage -> stage.withIndex("at", new TruncatingCodec(), Codecs.STRING, BY_FACILITY),
+            TIME_TO_LIVE)) {
+      sendScans(harness, "a A 1");
+      assertThatThrownBy(() -> sendScans(harness, "b A -1")).isInstanceOf(RuntimeException.class);
+
+      harness.rejectHeldEvents();
+
+      assertThat(harness.getRejectedRecords()).isEmpty();
+      assertThat(harness.getHeldEvents()).hasSize(1);
+      assertThatThrownBy(() -> listKeys(harness, "A")).hasMessageContaining("parcels:at");
     }
   }
 
@@ -341,6 +364,36 @@ class IndexTest {
       JobHarness harness, String facility, Map<String, String> parameters) {
     String page = harness.queryJson("at", facility, parameters).orElse("");
     return ITEM_KEY.matcher(page).results().map(match -> match.group(1)).toList();
+  }
+
+  /** Writes no bytes for a negative number, on which the generated stage fails. */
+  private static final class TruncatingCodec implements Codec<Long> {
+    @Override
+    public void encode(Long value, ByteWriter output) {
+      if (value >= 0) {
+        Codecs.LONG.encode(value, output);
+      }
+    }
+
+    @Override
+    public Long decode(ByteReader input) {
+      return Codecs.LONG.decode(input);
+    }
+
+    @Override
+    public void writeJson(Long value, JsonWriter output) {
+      Codecs.LONG.writeJson(value, output);
+    }
+
+    @Override
+    public Long readJson(JsonReader input) {
+      return Codecs.LONG.readJson(input);
+    }
+
+    @Override
+    public Schema getSchema() {
+      return Codecs.LONG.getSchema();
+    }
   }
 
   private static final class Tracker implements KeyedFunction<Scan, Void> {

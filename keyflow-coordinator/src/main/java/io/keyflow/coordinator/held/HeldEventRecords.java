@@ -1,5 +1,6 @@
 package io.keyflow.coordinator.held;
 
+import io.keyflow.api.graph.IndexNode;
 import io.keyflow.checkpoint.OutputRecords;
 import io.keyflow.coordinator.metadata.MetadataQueries;
 import io.keyflow.coordinator.operation.CoordinatorOperations;
@@ -94,7 +95,7 @@ public record HeldEventRecords(CoordinatorOperations operations) implements Held
       // The command has handled the stored records. Only workers know whether events are held too.
       return new Outcome(0, 0, 1);
     }
-    Map<String, Long> failureCountsById = listFailureCounts(selection);
+    Map<String, Long> failureCountsById = listFailureCounts(selection, action);
     HeldEventsRequest request =
         HeldEventsRequest.newBuilder()
             .setAction(action)
@@ -193,7 +194,7 @@ public record HeldEventRecords(CoordinatorOperations operations) implements Held
   }
 
   private Outcome observeOutcome(Action action, Map<String, Long> failureCountsById) {
-    Map<String, Long> remaining = listFailureCounts(RecordSelection.ALL);
+    Map<String, Long> remaining = listFailureCounts(RecordSelection.ALL, Action.ACTION_LIST);
     remaining.keySet().retainAll(failureCountsById.keySet());
     long failedCount =
         remaining.entrySet().stream()
@@ -205,19 +206,32 @@ public record HeldEventRecords(CoordinatorOperations operations) implements Held
     return new Outcome(failureCountsById.size(), failedCount, remaining.size() - failedCount);
   }
 
-  private Map<String, Long> listFailureCounts(RecordSelection selection) {
+  private Map<String, Long> listFailureCounts(RecordSelection selection, Action action) {
     Map<String, Long> failureCountsById = new LinkedHashMap<>();
     String cursor = null;
     do {
       RecordPage page = listPage(selection, cursor, PAGE_SIZE).join();
-      page.records()
-          .forEach(
-              record ->
-                  failureCountsById.put(
-                      record.path("id").asString(), record.path("failure_count").asLong()));
+      for (var record : page.records()) {
+        if (action == Action.ACTION_REJECT) {
+          checkRejectable(record.path("stage").asString(""));
+        }
+        failureCountsById.put(record.path("id").asString(), record.path("failure_count").asLong());
+      }
       cursor = page.nextCursor();
     } while (cursor != null);
     return failureCountsById;
+  }
+
+  private static void checkRejectable(String stageName) {
+    if (IndexNode.isGeneratedName(stageName)) {
+      throw new CompletionException(
+          new OperationException(
+              OperationException.Reason.REJECTED,
+              ("A held event of stage '%s' changes an index, and cannot be set aside. Retry it, or"
+                      + " deploy the job without that index or with another name for it."
+                      + " Select other held events with --stage.")
+                  .formatted(stageName)));
+    }
   }
 
   private CompletableFuture<RecordPage> listPage(

@@ -60,6 +60,20 @@ class HeldEventRecordsTest {
   }
 
   @Test
+  void refusesToRejectAChangeOfAnIndex() {
+    HeldEvent change = HeldEvent.newBuilder().setId("held-1").setStage("parcels:at").build();
+    HeldEventRecords records =
+        createRecords(
+            request ->
+                request.getAction() == HeldEventsRequest.Action.ACTION_REJECT
+                    ? CompletableFuture.failedFuture(new IllegalStateException("requested"))
+                    : CompletableFuture.completedFuture(List.of(change)));
+
+    assertThatThrownBy(() -> records.rejectRecords(RecordSelection.ALL))
+        .hasMessageContainingAll("parcels:at", "cannot be set aside");
+  }
+
+  @Test
   void takesItsCheckpointAfterTheEventsBehindTheSelectedOnes() {
     var isRejected = new AtomicBoolean();
     var unresolvedCount = new AtomicLong(5);

@@ -96,7 +96,7 @@ public interface HeldEvents {
 
   /**
    * Rejects the item with {@code id}, so that its key continues. Returns false if it is not a
-   * failed item.
+   * failed item, or changes an index.
    *
    * @param rejectsLaterFailures whether the key's other held items are rejected too if they fail
    */

@@ -323,14 +323,16 @@ public final class HeldKeys<O> implements HeldEvents {
 
   @Override
   public boolean rejectItem(String id, boolean rejectsLaterFailures) {
-    return markItemReady(
-        id,
-        header -> {
-          if (rejectsLaterFailures && !header.isFailedItemRejected) {
-            header.rejectionEndSequence = header.nextSequence;
-          }
-          header.isFailedItemRejected = true;
-        });
+    // An index that lacked a change would answer wrongly (Q7).
+    return stage.servedIndex() == null
+        && markItemReady(
+            id,
+            header -> {
+              if (rejectsLaterFailures && !header.isFailedItemRejected) {
+                header.rejectionEndSequence = header.nextSequence;
+              }
+              header.isFailedItemRejected = true;
+            });
   }
 
   @Override
