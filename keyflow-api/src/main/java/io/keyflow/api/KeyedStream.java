@@ -1,13 +1,25 @@
 package io.keyflow.api;
 
+import static java.util.Objects.requireNonNull;
+
+import io.keyflow.api.builtin.Aggregation;
+import io.keyflow.api.builtin.JoinCondition;
+import io.keyflow.api.builtin.JoinFunction;
+import io.keyflow.api.builtin.WindowFunction;
 import io.keyflow.api.codec.Codec;
 import io.keyflow.api.codec.Codecs;
 import io.keyflow.api.codec.EncodedEvent;
 import io.keyflow.api.function.KeyedFunction;
+import io.keyflow.api.function.ProcessJoinFunction;
 import io.keyflow.api.function.TwoInputKeyedFunction;
+import io.keyflow.api.state.StateDescriptor;
+import io.keyflow.api.time.LatePolicy;
+import io.keyflow.api.time.TimeDomain;
 import io.keyflow.api.window.WindowResult;
 import io.keyflow.api.window.Windows;
+import java.time.Duration;
 import java.util.function.BiFunction;
+import java.util.function.BinaryOperator;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -16,15 +28,18 @@ public final class KeyedStream<T> {
   private final Partitioning<?> partitioning;
   private final Codec<T> codec;
   private final @Nullable String inputName;
+  private final boolean isEncoded;
 
   KeyedStream(Partitioning<?> partitioning, Codec<T> codec) {
-    this(partitioning, codec, null);
+    this(partitioning, codec, null, false);
   }
 
-  private KeyedStream(Partitioning<?> partitioning, Codec<T> codec, @Nullable String inputName) {
+  private KeyedStream(
+      Partitioning<?> partitioning, Codec<T> codec, @Nullable String inputName, boolean isEncoded) {
     this.partitioning = partitioning;
     this.codec = codec;
     this.inputName = inputName;
+    this.isEncoded = isEncoded;
   }
 
   /**
@@ -39,7 +54,7 @@ public final class KeyedStream<T> {
           "The input name is '%s', expected 1 to 64 letters, digits and the characters ._-"
               .formatted(name));
     }
-    return new KeyedStream<>(partitioning, codec, name);
+    return new KeyedStream<>(partitioning, codec, name, isEncoded);
   }
 
   /**
@@ -47,7 +62,7 @@ public final class KeyedStream<T> {
    * few or none of their fields.
    */
   public KeyedStream<EncodedEvent<T>> withoutDecoding() {
-    return new KeyedStream<>(partitioning, EncodedEvent.createInputCodec(codec), inputName);
+    return new KeyedStream<>(partitioning, EncodedEvent.createInputCodec(codec), inputName, true);
   }
 
   /** Calls {@code function} for each event and timer. */
@@ -69,12 +84,30 @@ public final class KeyedStream<T> {
   }
 
   /**
-   * Aggregates each key's events by event-time window, and emits a window's result when the
-   * watermark closes it. A view called {@code name} lists a key's open and retained windows, oldest
-   * first.
+   * Aggregates each key's events by window, and emits a window's result when it closes. A view
+   * called {@code name} lists a key's open and retained windows, oldest first. An event is added to
+   * one aggregate, however many windows contain it.
    *
-   * @param initialValue creates the aggregate of an empty window
+   * @param initialValue creates the aggregate of no events
    * @param accumulator returns the aggregate that includes one more event
+   * @param merger returns the aggregate of the events of two aggregates, the earlier one first. It
+   *     must be associative. Like {@code accumulator}, it may modify and return an aggregate
+   */
+  public <A> Stage<WindowResult<A>> aggregateWindows(
+      String name,
+      Windows windows,
+      Codec<A> aggregateCodec,
+      Supplier<A> initialValue,
+      BiFunction<A, T, A> accumulator,
+      BinaryOperator<A> merger) {
+    requireNonNull(merger, "merger must not be null");
+    return addWindowStage(
+        name, windows, new Aggregation<>(aggregateCodec, initialValue, accumulator, merger));
+  }
+
+  /**
+   * Aggregates tumbling or sliding event-time windows without a merger, and so adds an event to
+   * each of its windows. If an upgrade adds a merger, open windows continue.
    */
   public <A> Stage<WindowResult<A>> aggregateWindows(
       String name,
@@ -82,10 +115,50 @@ public final class KeyedStream<T> {
       Codec<A> aggregateCodec,
       Supplier<A> initialValue,
       BiFunction<A, T, A> accumulator) {
-    var function = new WindowFunction<T, A>(windows, aggregateCodec, initialValue, accumulator);
+    if (windows.isSession() || windows.timeDomain() != TimeDomain.EVENT_TIME) {
+      throw new IllegalArgumentException(
+          "Stage '%s' has session or processing-time windows, which need a merger. Pass it to aggregateWindows as the last argument."
+              .formatted(name));
+    }
+    return addWindowStage(
+        name, windows, new Aggregation<>(aggregateCodec, initialValue, accumulator, null));
+  }
+
+  /** Starts a join of this stream, as the left input, with the nearby events of {@code right}. */
+  public <R> IntervalJoin<T, R> intervalJoin(KeyedStream<R> right) {
+    return new IntervalJoin<>(this, right);
+  }
+
+  /** Starts a join of this stream, as the left input, with {@code right} by window. */
+  public <R> WindowJoin<T, R> join(KeyedStream<R> right) {
+    return new WindowJoin<>(this, right);
+  }
+
+  <R, O> Stage<O> addJoinStage(
+      String name,
+      KeyedStream<R> right,
+      JoinCondition condition,
+      LatePolicy latePolicy,
+      Duration retention,
+      ProcessJoinFunction<T, R, O> pairFunction) {
+    if (isEncoded || right.isEncoded) {
+      throw new IllegalArgumentException(
+          "Join '%s' has an input of encoded events. Remove withoutDecoding.".formatted(name));
+    }
+    var function =
+        new JoinFunction<>(condition, latePolicy, retention, codec, right.codec, pairFunction);
+    return processWith(name, right, function)
+        .withState(function.getStates().toArray(StateDescriptor[]::new));
+  }
+
+  private <A> Stage<WindowResult<A>> addWindowStage(
+      String name, Windows windows, Aggregation<T, A> aggregation) {
+    WindowFunction<T, A> function = WindowFunction.of(windows, aggregation);
     return process(name, function)
-        .withState(function.getStateDescriptor())
+        .withState(function.getStates().toArray(StateDescriptor[]::new))
         .withView(
-            name, Codecs.listOf(WindowResult.createCodec(aggregateCodec)), function::listWindows);
+            name,
+            Codecs.listOf(WindowResult.createCodec(aggregation.codec())),
+            function::computeView);
   }
 }

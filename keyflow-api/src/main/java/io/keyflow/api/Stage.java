@@ -2,6 +2,7 @@ package io.keyflow.api;
 
 import static java.util.stream.Collectors.toSet;
 
+import io.keyflow.api.builtin.BuiltInFunction;
 import io.keyflow.api.codec.Codec;
 import io.keyflow.api.function.KeyedFunction;
 import io.keyflow.api.function.ParameterizedViewFunction;
@@ -147,9 +148,10 @@ public final class Stage<O> extends EventStream<O> {
    * LatePolicy#PROCESS}.
    */
   public Stage<O> withLatePolicy(LatePolicy latePolicy) {
-    if (timerFunction instanceof WindowFunction) {
+    if (timerFunction instanceof BuiltInFunction) {
       throw new IllegalArgumentException(
-          "Stage '%s' aggregates windows. Use Windows.withLatePolicy.".formatted(name));
+          "Stage '%s' aggregates windows or joins. Use Windows.withLatePolicy or IntervalJoin.withLatePolicy."
+              .formatted(name));
     }
     this.latePolicy = latePolicy;
     return this;
@@ -216,19 +218,20 @@ public final class Stage<O> extends EventStream<O> {
    * generatedStages}, which follow the job's own {@code declaredStageCount} stages.
    */
   StageNode<O> buildNode(int declaredStageCount, List<StageNode<?>> generatedStages) {
-    if ((timerFunction instanceof WindowFunction || latePolicy != LatePolicy.PROCESS)
-        && !hasEventTime()) {
-      throw new IllegalArgumentException(
-          "Stage '%s' requires event time. Call withEventTime on its source.".formatted(name));
+    if (latePolicy != LatePolicy.PROCESS) {
+      requireEventTime(listSources());
     }
     List<StageInput<?, O>> guardedInputs = new ArrayList<>();
     for (int index = 0; index < inputs.size(); index++) {
       guardedInputs.add(
           applyLatePolicy(
               inputs.get(index), describeOrigins(originsByInput.get(index)), latePolicy));
-    }
-    if (timerFunction instanceof WindowFunction<?, ?> windows) {
-      windows.setOrigins(guardedInputs.getFirst().origins());
+      if (timerFunction instanceof BuiltInFunction function) {
+        if (function.requiresEventTime()) {
+          requireEventTime(listSources(originsByInput.get(index)));
+        }
+        function.setOrigins(index, guardedInputs.getLast().origins());
+      }
     }
     List<StateDescriptor> allStates = new ArrayList<>(states);
     List<Edge<O, ?>> allOutputs = new ArrayList<>(outputs);
@@ -276,8 +279,12 @@ public final class Stage<O> extends EventStream<O> {
     }
   }
 
-  private boolean hasEventTime() {
-    return listSources().stream().anyMatch(SourceStream::hasEventTime);
+  private void requireEventTime(List<SourceStream<?>> sources) {
+    if (sources.stream().noneMatch(SourceStream::hasEventTime)) {
+      throw new IllegalArgumentException(
+          "Stage '%s' requires event time. Call withEventTime on its source %s."
+              .formatted(name, sources.stream().map(SourceStream::getName).toList()));
+    }
   }
 
   private List<SourceStream<?>> listSources() {

@@ -20,7 +20,8 @@ public final class HourlyScanCountJob implements Job {
     job.readJson("scans", Scan.class)
         .withEventTime(EventTime.of(Scan::eventTime, Duration.ofMinutes(5)))
         .keyBy(Scan.class, Scan::facility)
-        .aggregateWindows("hourly", hours, Codecs.LONG, () -> 0L, (count, scan) -> count + 1)
+        .aggregateWindows(
+            "hourly", hours, Codecs.LONG, () -> 0L, (count, scan) -> count + 1, Long::sum)
         .writeTo(
             "hourly-scan-counts",
             Formats.keyedJson(WindowResult.createCodec(Codecs.LONG), WindowResult::key));

@@ -1,4 +1,4 @@
-/** Tumbling and sliding event-time windows. */
+/** Tumbling, sliding and session windows. */
 @NullMarked
 package io.keyflow.api.window;
 

@@ -2,6 +2,7 @@ package io.keyflow.operators.held;
 
 import static java.util.Objects.requireNonNull;
 
+import io.keyflow.api.graph.TimerChain;
 import io.keyflow.api.time.TimeDomain;
 import io.keyflow.operators.call.FunctionContext;
 import io.keyflow.state.store.GroupedKey;
@@ -133,6 +134,17 @@ final class HeldKeyStorage {
     store
         .getTransaction()
         .deleteTimer(FunctionContext.getDomainId(timer.domain()), timer.timestamp());
+    store.getTransaction().commit(Long.MIN_VALUE);
+  }
+
+  /** Continues a {@link TimerChain} after its timer has been rejected. */
+  void registerMarker(GroupedKey key, HeldItem.Timer rejected) {
+    store.beginHeldTransaction(key, Long.MIN_VALUE);
+    store
+        .getTransaction()
+        .registerTimer(
+            FunctionContext.getDomainId(rejected.domain()),
+            TimerChain.toMarker(rejected.timestamp()));
     store.getTransaction().commit(Long.MIN_VALUE);
   }
 

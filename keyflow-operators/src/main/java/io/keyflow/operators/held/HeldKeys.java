@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import io.keyflow.api.graph.StageNode;
+import io.keyflow.api.graph.TimerChain;
 import io.keyflow.api.time.TimeDomain;
 import io.keyflow.operators.StageOperator;
 import io.keyflow.operators.call.FunctionCaller;
@@ -488,6 +489,10 @@ public final class HeldKeys<O> implements HeldEvents {
       }
       case HeldItem.Timer timer -> {
         storage.deleteTimer(key, timer);
+        if (stage.timerFunction() instanceof TimerChain
+            && !TimerChain.isMarker(timer.timestamp())) {
+          storage.registerMarker(key, timer);
+        }
         operator.getTimerLoops().removeKey(key.text());
         getOutput().rejectTimer(key.text(), timer.domain(), timer.timestamp(), header.cause);
       }

@@ -1,0 +1,21 @@
+package io.keyflow.api.builtin;
+
+import io.keyflow.api.graph.InputOrigins;
+import io.keyflow.api.graph.PartialRejection;
+import io.keyflow.api.state.StateDescriptor;
+import java.util.List;
+
+/** The function of a window or join stage, which has its own states and late policy. */
+public interface BuiltInFunction extends PartialRejection {
+  /**
+   * Returns the states. Their names contain each value on which their contents depend, so that an
+   * upgrade that changes one is refused.
+   */
+  List<StateDescriptor> getStates();
+
+  /** Returns whether each input needs a source with event time. */
+  boolean requiresEventTime();
+
+  /** Called when the job is defined, and its sources are final. */
+  void setOrigins(int inputIndex, InputOrigins origins);
+}

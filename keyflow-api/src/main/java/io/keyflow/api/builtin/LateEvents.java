@@ -1,0 +1,47 @@
+package io.keyflow.api.builtin;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import io.keyflow.api.function.KeyedContext;
+import io.keyflow.api.graph.InputOrigins;
+import io.keyflow.api.graph.StageContext;
+import io.keyflow.api.time.LatePolicy;
+import java.time.Duration;
+import org.jspecify.annotations.Nullable;
+
+/** Applies the late policy of a window or join stage to the events of one input. */
+final class LateEvents {
+  private final LatePolicy policy;
+  private final long allowedLatenessMillis;
+  private @Nullable InputOrigins origins;
+
+  LateEvents(LatePolicy policy, Duration retention) {
+    this.policy = policy;
+    allowedLatenessMillis = policy == LatePolicy.PROCESS ? MILLISECONDS.convert(retention) : 0;
+  }
+
+  void setOrigins(InputOrigins origins) {
+    this.origins = origins;
+  }
+
+  long getAllowedLatenessMillis() {
+    return allowedLatenessMillis;
+  }
+
+  /**
+   * Drops or rejects the current event.
+   *
+   * @param effect completes the sentence "Late event: timestamp T ..."
+   */
+  void refuseEvent(KeyedContext<?> context, String effect) {
+    var stageContext = (StageContext<?>) context;
+    if (policy != LatePolicy.DROP
+        || stageContext.isReplayed()
+        || !requireNonNull(origins).hasEventTime(stageContext.findSourceName())) {
+      context.rejectEvent(
+          "Late event: timestamp %d %s, because the watermark is %d"
+              .formatted(context.getTimestamp(), effect, context.getWatermark()));
+    }
+  }
+}

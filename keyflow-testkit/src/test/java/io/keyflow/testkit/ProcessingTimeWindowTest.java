@@ -1,0 +1,101 @@
+package io.keyflow.testkit;
+
+import static java.time.Duration.ofMillis;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.keyflow.api.codec.Codecs;
+import io.keyflow.api.format.Formats;
+import io.keyflow.api.time.TimeDomain;
+import io.keyflow.api.window.Windows;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SplittableRandom;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class ProcessingTimeWindowTest {
+  private static final long START_MILLIS = JobHarness.START_TIME.toEpochMilli();
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void agreesWithEventTimeWindowsOfTheArrivalTimes(boolean isSession) {
+    for (int seed = 0; seed < 60; seed++) {
+      var random = new SplittableRandom(seed);
+      int size = random.nextInt(1, 30);
+      Windows windows =
+          (isSession
+                  ? Windows.ofSession(ofMillis(size))
+                  : Windows.ofSliding(ofMillis(size), ofMillis(random.nextInt(1, size + 1))))
+              .withRetention(ofMillis(random.nextBoolean() ? 0 : random.nextInt(40)));
+      long now = START_MILLIS;
+      var model = new WindowModel(windows, now - 1);
+      try (JobHarness harness = createHarness(windows)) {
+        for (int step = 0; step < 100; step++) {
+          var event = new TimedEvent(random.nextBoolean() ? "a" : "b", now, step);
+          harness.sendRecord("events", new TimedEvent(event.key(), 0, step).toJson());
+          model.addEvent(event);
+          int delayMillis = random.nextInt(random.nextInt(10) == 0 ? 1500 : 12);
+          now += delayMillis;
+          harness.advanceTime(ofMillis(delayMillis));
+          model.advanceWatermark(now - 1);
+          if (random.nextInt(20) == 0) {
+            harness.restoreCheckpoint(harness.takeCheckpoint());
+          }
+          assertThat(WindowModelTest.formatView(harness, "a"))
+              .as("seed %d", seed)
+              .isEqualTo(model.formatView("a"));
+          assertThat(TimedEvent.listOutput(harness).stream().sorted())
+              .as("seed %d", seed)
+              .isEqualTo(
+                  model.output.stream().map(line -> line.split(" at ", 2)[0]).sorted().toList());
+        }
+        harness.advanceTime(ofMillis(1100));
+        assertThat(harness.queryJson("key-exists", "a")).isEmpty();
+      }
+    }
+  }
+
+  /** A new harness has the start time again, which is a step of the clock for restored state. */
+  @Test
+  void neverReopensAWindowAfterTheClockHasSteppedBack() {
+    assertThat(runWithClockStep(Windows.ofTumbling(ofMillis(100))))
+        .containsExactly(formatResult(0, 100, 1), formatResult(100, 200, 2));
+    assertThat(runWithClockStep(Windows.ofSession(ofMillis(100)).withRetention(ofMillis(100))))
+        .containsExactly(formatResult(0, 100, 1), formatResult(100, 200, 2));
+  }
+
+  private static List<String> runWithClockStep(Windows windows) {
+    try (JobHarness first = createHarness(windows);
+        JobHarness second = createHarness(windows)) {
+      first.sendRecord("events", new TimedEvent("a", 0, 1).toJson());
+      first.advanceTime(ofMillis(150));
+      second.restoreCheckpoint(first.takeCheckpoint());
+      second.sendRecord("events", new TimedEvent("a", 0, 2).toJson());
+      second.advanceTime(ofMillis(300));
+      return TimedEvent.listOutput(second);
+    }
+  }
+
+  private static String formatResult(long startOffset, long endOffset, long id) {
+    return WindowModel.formatResult(
+        "a", START_MILLIS + startOffset, START_MILLIS + endOffset, List.of(id));
+  }
+
+  private static JobHarness createHarness(Windows windows) {
+    return new JobHarness(
+        job ->
+            job.readJson("events", TimedEvent.class)
+                .keyBy(TimedEvent.class, TimedEvent::key)
+                .aggregateWindows(
+                    "ids",
+                    windows.withTimeDomain(TimeDomain.PROCESSING_TIME),
+                    WindowModelTest.IDS,
+                    ArrayList::new,
+                    WindowModelTest::addId,
+                    WindowModelTest::mergeIds)
+                .withView("key-exists", Codecs.BOOLEAN, _ -> true)
+                .map(WindowModelTest::formatResult)
+                .writeTo("output", Formats.keyedJson(Codecs.STRING, _ -> "")));
+  }
+}
