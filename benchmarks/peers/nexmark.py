@@ -206,7 +206,7 @@ class KeyflowCluster(Cluster):
         request_time = time.time()
         status = fetch_json(self.base_port + 1, "v1/status")
         workers = status.get("workers", [])
-        if len(workers) < WORKER_COUNT or not all(worker["statistics_current"] and worker["records_per_second"]
+        if len(workers) < WORKER_COUNT or not all(worker["statistics_current"] and worker["source_lag_records"]
                                                   for worker in workers):
             return request_time, 0
         age_seconds = sum(worker["statistics_age_ms"] for worker in workers) / len(workers) / 1000
