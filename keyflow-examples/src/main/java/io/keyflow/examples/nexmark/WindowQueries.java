@@ -3,6 +3,7 @@ package io.keyflow.examples.nexmark;
 import static java.util.Objects.requireNonNull;
 
 import io.keyflow.api.codec.Codecs;
+import io.keyflow.api.time.TimeDomain;
 import io.keyflow.api.window.WindowResult;
 import io.keyflow.api.window.Windows;
 import io.keyflow.examples.nexmark.Event.Bid;
@@ -14,7 +15,11 @@ final class WindowQueries {
   record HotAuction(long windowEnd, long auction, long bidCount) {}
 
   /** A person, one of that person's auctions, or both. */
-  record Activity(@Nullable String name, boolean hasAuction) {}
+  record Activity(@Nullable String name, boolean hasAuction) {
+    Activity mergeWith(Activity other) {
+      return new Activity(name != null ? name : other.name, hasAuction || other.hasAuction);
+    }
+  }
 
   record NewSeller(long person, String name, long windowStart) {}
 
@@ -39,7 +44,8 @@ final class WindowQueries {
                 Windows.ofSliding(WINDOW_SIZE, SLIDE),
                 Codecs.LONG,
                 () -> 0L,
-                (count, _) -> count + 1)
+                (count, _) -> count + 1,
+                Long::sum)
             .map(
                 count ->
                     new HotAuction(count.windowEnd(), Long.parseLong(count.key()), count.value()))
@@ -49,6 +55,7 @@ final class WindowQueries {
                 Windows.ofTumbling(SLIDE),
                 Codecs.of(HotAuction.class),
                 () -> NO_AUCTION,
+                WindowQueries::selectHotter,
                 WindowQueries::selectHotter)
             .map(WindowResult::value);
     Streams.appendResults(hottest, HotAuction.class);
@@ -62,11 +69,21 @@ final class WindowQueries {
             .selectBids()
             .keyBy(Bid.class, bid -> Long.toString(bid.id() % SHARD_COUNT))
             .aggregateWindows(
-                "shards", windows, Codecs.of(Bid.class), () -> NO_BID, WindowQueries::selectHigher)
+                "shards",
+                windows,
+                Codecs.of(Bid.class),
+                () -> NO_BID,
+                WindowQueries::selectHigher,
+                WindowQueries::selectHigher)
             .map(WindowResult::value)
             .keyBy(Bid.class, _ -> "all")
             .aggregateWindows(
-                "highest", windows, Codecs.of(Bid.class), () -> NO_BID, WindowQueries::selectHigher)
+                "highest",
+                windows,
+                Codecs.of(Bid.class),
+                () -> NO_BID,
+                WindowQueries::selectHigher,
+                WindowQueries::selectHigher)
             .map(WindowResult::value);
     Streams.appendResults(highest, Bid.class);
   }
@@ -93,10 +110,8 @@ final class WindowQueries {
                 Windows.ofTumbling(WINDOW_SIZE),
                 Codecs.of(Activity.class),
                 () -> new Activity(null, false),
-                (sum, next) ->
-                    new Activity(
-                        next.name() != null ? next.name() : sum.name(),
-                        sum.hasAuction() || next.hasAuction()))
+                Activity::mergeWith,
+                Activity::mergeWith)
             .filter(window -> window.value().name() != null && window.value().hasAuction())
             .map(
                 window ->
@@ -109,19 +124,21 @@ final class WindowQueries {
 
   /** Query 11: the number of bids in each session of a bidder. */
   static void countSessionBids(Streams streams) {
-    countBidsByBidder(streams, Windows.ofTumbling(WINDOW_SIZE));
+    countBidsByBidder(streams, Windows.ofSession(WINDOW_SIZE));
   }
 
   /** Query 12: each bidder's number of bids in tumbling windows of processing time. */
   static void countRecentBids(Streams streams) {
-    countBidsByBidder(streams, Windows.ofTumbling(WINDOW_SIZE));
+    countBidsByBidder(
+        streams, Windows.ofTumbling(WINDOW_SIZE).withTimeDomain(TimeDomain.PROCESSING_TIME));
   }
 
   private static void countBidsByBidder(Streams streams, Windows windows) {
     streams
         .selectBids()
         .keyBy(bid -> Long.toString(bid.bidder()), Boolean.class, _ -> true)
-        .aggregateWindows("counts", windows, Codecs.LONG, () -> 0L, (count, _) -> count + 1)
+        .aggregateWindows(
+            "counts", windows, Codecs.LONG, () -> 0L, (count, _) -> count + 1, Long::sum)
         .map(
             count ->
                 new BidCount(

@@ -36,7 +36,8 @@ class NexmarkJobTest {
   private static final NexmarkOracle ORACLE = createOracle();
 
   static List<String> listQueries() {
-    return List.of("q0", "q1", "q2", "q3", "q4", "q5", "q7", "q8", "q17", "q18", "q19", "q20");
+    return List.of(
+        "q0", "q1", "q2", "q3", "q4", "q5", "q7", "q8", "q11", "q12", "q17", "q18", "q19", "q20");
   }
 
   @ParameterizedTest
