@@ -122,7 +122,7 @@ public abstract sealed class EventStream<T> permits SourceStream, Stage, EventSt
   static final class Derived<T> extends EventStream<T> {
     private final List<StreamOrigin<?, T>> origins;
 
-    private Derived(JobBuilder job, List<StreamOrigin<?, T>> origins) {
+    Derived(JobBuilder job, List<StreamOrigin<?, T>> origins) {
       super(job);
       this.origins = origins;
     }

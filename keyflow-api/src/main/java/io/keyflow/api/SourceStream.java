@@ -1,12 +1,14 @@
 package io.keyflow.api;
 
 import io.keyflow.api.connector.Source;
+import io.keyflow.api.connector.StartingOffsets;
 import io.keyflow.api.format.SourceFormat;
 import io.keyflow.api.graph.Edge;
 import io.keyflow.api.graph.SourceNode;
 import io.keyflow.api.time.EventTime;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** The events of one source. The {@code with} methods modify and return this object. */
@@ -17,6 +19,8 @@ public final class SourceStream<T> extends EventStream<T> {
   private @Nullable EventTime<T> eventTime;
   private @Nullable Source connector;
   private FailurePolicy failurePolicy = FailurePolicy.HOLD;
+  private StartingOffsets startingOffsets = StartingOffsets.earliest();
+  private boolean isBounded;
 
   SourceStream(JobBuilder job, String name, SourceFormat<T> format) {
     super(job);
@@ -27,6 +31,23 @@ public final class SourceStream<T> extends EventStream<T> {
   /** Declares timestamps and watermarks, which event-time timers and windows require. */
   public SourceStream<T> withEventTime(EventTime<T> eventTime) {
     this.eventTime = eventTime;
+    return this;
+  }
+
+  /** Selects where reading starts if no checkpoint has a position of this source. */
+  public SourceStream<T> withStartingOffsets(StartingOffsets startingOffsets) {
+    this.startingOffsets =
+        Objects.requireNonNull(startingOffsets, "startingOffsets must not be null");
+    return this;
+  }
+
+  /**
+   * Reads only the splits and the records that exist when the source first starts. Once all sources
+   * that give a stage its event time have ended, its watermark is {@link
+   * EventTime#FINAL_WATERMARK}, so all its windows close and all its event-time timers fire.
+   */
+  public SourceStream<T> withBoundedInput() {
+    isBounded = true;
     return this;
   }
 
@@ -59,6 +80,6 @@ public final class SourceStream<T> extends EventStream<T> {
   }
 
   SourceNode<T> buildNode() {
-    return new SourceNode<>(name, format, eventTime, connector, failurePolicy, outputs);
+    return new SourceNode<>(name, format, eventTime, connector, failurePolicy, outputs, startingOffsets, isBounded);
   }
 }

@@ -13,6 +13,7 @@ import io.keyflow.api.graph.IndexNode;
 import io.keyflow.api.graph.InputOrigins;
 import io.keyflow.api.graph.PagedState;
 import io.keyflow.api.graph.ParameterizedView;
+import io.keyflow.api.graph.SideOutput;
 import io.keyflow.api.graph.SortedPages;
 import io.keyflow.api.graph.StageContext;
 import io.keyflow.api.graph.StageInput;
@@ -194,6 +195,18 @@ public final class Stage<O> extends EventStream<O> {
     return addIndex(indexName, OptionalInt.of(version), sortKeyCodec, valueCodec, function);
   }
 
+  /** Returns the values that this stage's function writes to the side output {@code tag}. */
+  public <X> EventStream<X> getSideOutput(OutputTag<X> tag) {
+    return new Derived<X>(
+        job,
+        List.of(
+            new StreamOrigin<O, X>(
+                outputs,
+                SideOutput.selectValues(tag),
+                name + SideOutput.ORIGIN_SEPARATOR + tag.getName(),
+                listSources())));
+  }
+
   @Override
   List<StreamOrigin<?, O>> getOrigins() {
     return StreamOrigin.ofNode(outputs, name, listSources());
@@ -235,6 +248,9 @@ public final class Stage<O> extends EventStream<O> {
     }
     List<StateDescriptor> allStates = new ArrayList<>(states);
     List<Edge<O, ?>> allOutputs = new ArrayList<>(outputs);
+    if (outputs.stream().anyMatch(SideOutput::isSideEdge)) {
+      allOutputs.replaceAll(SideOutput::restrictEdge);
+    }
     for (IndexStage<?, ?> index : indexes) {
       allStates.add(index.getIndex().createEntryState());
       allOutputs.add(IndexStage.createEdge(declaredStageCount + generatedStages.size()));

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.keyflow.api.evolution.StageSchema;
 import io.keyflow.api.graph.StageNode;
+import io.keyflow.api.time.EventTime;
 import io.keyflow.api.time.TimeDomain;
 import io.keyflow.operators.call.CallGuard;
 import io.keyflow.operators.call.CallTimeoutException;
@@ -64,6 +65,7 @@ public final class StageOperator<O> implements KeyedOperator {
   private Consumer<ColdAddress> coldKeyListener = _ -> {};
   private boolean isOutputIdle;
   private long watermark = Long.MIN_VALUE;
+  private long inputEndMillis = EventTime.FINAL_WATERMARK;
   private long processingTime;
   private long dueMillis;
   private long jobTimeMillis = Long.MIN_VALUE;
@@ -245,6 +247,13 @@ public final class StageOperator<O> implements KeyedOperator {
   public void advanceWatermark(long watermarkMillis) {
     watermark = Math.max(watermark, watermarkMillis);
     caller.getContext().setWatermark(watermark);
+  }
+
+  @Override
+  public void endEventTime(long endMillis) {
+    inputEndMillis = endMillis;
+    caller.getContext().setInputEnd(endMillis);
+    advanceWatermark(EventTime.FINAL_WATERMARK);
   }
 
   @Override
@@ -626,6 +635,7 @@ public final class StageOperator<O> implements KeyedOperator {
     caller.setOutputIdle(isOutputIdle);
 
     caller.getContext().setWatermark(watermark);
+    caller.getContext().setInputEnd(inputEndMillis);
     caller.getContext().setProcessingTime(processingTime);
   }
 }

@@ -7,6 +7,7 @@ import io.keyflow.api.evolution.JobSchema;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.IntStream;
 
 /** An immutable copy of a harness's state, timers, watermarks and output. */
 public final class HarnessCheckpoint {
@@ -15,6 +16,8 @@ public final class HarnessCheckpoint {
   final Set<String> stagesWithHeldEvents;
   final Map<String, List<String>> filledIndexesByStage;
   final Map<String, Long> sourceWatermarks;
+  final Set<String> endedSources;
+  final Set<String> endedStages;
   final long timeMillis;
   final List<RecordRouter.SinkRecord> outputRecords;
   final List<RejectedRecord> rejectedRecords;
@@ -22,7 +25,7 @@ public final class HarnessCheckpoint {
   HarnessCheckpoint(
       JobSchema schema,
       List<StageRunner<?>> stages,
-      Map<String, Long> sourceWatermarks,
+      SourceTimes sourceTimes,
       long timeMillis,
       RecordRouter router) {
     this.timeMillis = timeMillis;
@@ -36,7 +39,13 @@ public final class HarnessCheckpoint {
             .filter(stage -> !stage.listFailedItems().isEmpty())
             .map(StageRunner::getName)
             .collect(toSet());
-    this.sourceWatermarks = Map.copyOf(sourceWatermarks);
+    this.sourceWatermarks = Map.copyOf(sourceTimes.watermarks());
+    this.endedSources = Set.copyOf(sourceTimes.endedSources());
+    this.endedStages =
+        IntStream.range(0, stages.size())
+            .filter(index -> sourceTimes.findInputEnd(index).isPresent())
+            .mapToObj(index -> stages.get(index).getName())
+            .collect(toSet());
     this.outputRecords = List.copyOf(router.getOutputRecords());
     this.rejectedRecords = List.copyOf(router.getRejectedRecords());
   }

@@ -35,11 +35,15 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
@@ -62,6 +66,7 @@ public final class JobHarness implements AutoCloseable {
   private final Map<String, Long> sourceWatermarks = new HashMap<>();
   private final Map<String, TableRows<?>> tables = new HashMap<>();
   private final Map<String, Long> lastOffsetsBySource = new HashMap<>();
+  private final Set<String> endedSources = new HashSet<>();
   private JobSchema schema;
   private long timeMillis = START_TIME.toEpochMilli();
   private long nextOffset;
@@ -144,12 +149,27 @@ public final class JobHarness implements AutoCloseable {
               null);
       return;
     }
-    List<String> sourceNames = graph.sources().stream().map(SourceNode::name).toList();
-    decodeAndRoute(graph.sources().get(requireName("source", sourceName, sourceNames)), record);
+    if (endedSources.contains(sourceName)) {
+      throw new IllegalStateException("The input of source '%s' has ended".formatted(sourceName));
+    }
+    decodeAndRoute(getSource(sourceName), record);
     runStages();
     if (restoresAfterEachRecord) {
       restoreCheckpoint(takeCheckpoint());
     }
+  }
+
+  /**
+   * Ends a source {@linkplain io.keyflow.api.SourceStream#withBoundedInput with bounded input}. A
+   * stage whose sources of event time have all ended closes its windows and fires its timers.
+   */
+  public void endInput(String sourceName) {
+    if (!getSource(sourceName).isBounded()) {
+      throw new IllegalArgumentException(
+          "Source '%s' is unbounded. Call withBoundedInput on it.".formatted(sourceName));
+    }
+    endedSources.add(sourceName);
+    runStages();
   }
 
   /** Raises the watermark of every source that has event time to {@code watermarkMillis}. */
@@ -311,7 +331,7 @@ public final class JobHarness implements AutoCloseable {
   }
 
   public HarnessCheckpoint takeCheckpoint() {
-    return new HarnessCheckpoint(schema, stages, sourceWatermarks, timeMillis, router);
+    return new HarnessCheckpoint(schema, stages, getSourceTimes(), timeMillis, router);
   }
 
   /**
@@ -336,7 +356,15 @@ public final class JobHarness implements AutoCloseable {
 
   /** Like {@link #restoreCheckpoint(HarnessCheckpoint)}, and may drop stages and states. */
   public void restoreCheckpoint(HarnessCheckpoint checkpoint, Removals removals) {
+    Set<String> stillEnded =
+        graph.sources().stream()
+            .filter(source -> source.isBounded() && checkpoint.endedSources.contains(source.name()))
+            .map(SourceNode::name)
+            .collect(Collectors.toSet());
+    new SourceTimes(graph, sourceWatermarks, stillEnded).checkEndedStages(checkpoint.endedStages);
     schema = compareWith(checkpoint, removals).requireSchema();
+    endedSources.clear();
+    endedSources.addAll(stillEnded);
     List<String> addedStages = schema.listStagesAbsentFrom(checkpoint.schema);
     for (int index = 0; index < stages.size(); index++) {
       StageRunner<?> stage = stages.get(index);
@@ -357,6 +385,15 @@ public final class JobHarness implements AutoCloseable {
   @Override
   public void close() {
     stages.forEach(StageRunner::close);
+  }
+
+  private SourceNode<?> getSource(String name) {
+    List<String> sourceNames = graph.sources().stream().map(SourceNode::name).toList();
+    return graph.sources().get(requireName("source", name, sourceNames));
+  }
+
+  private SourceTimes getSourceTimes() {
+    return new SourceTimes(graph, sourceWatermarks, endedSources);
   }
 
   private <V> void loadEmptyTable(TableNode<V> table) {
@@ -419,12 +456,22 @@ public final class JobHarness implements AutoCloseable {
   private void runStagesUntilIdle() {
     Map<Integer, Long> stageWatermarks = new HashMap<>();
     for (SourceNode<?> source : graph.sources()) {
-      propagateWatermark(sourceWatermarks.get(source.name()), source.outputs(), stageWatermarks);
+      Long watermark = sourceWatermarks.get(source.name());
+      if (watermark != null && endedSources.contains(source.name())) {
+        watermark = EventTime.FINAL_WATERMARK;
+      }
+      propagateWatermark(watermark, source.outputs(), stageWatermarks);
     }
     for (int index = 0; index < stages.size(); index++) {
-      stages
-          .get(index)
-          .runUntilIdle(stageWatermarks.getOrDefault(index, Long.MIN_VALUE), timeMillis);
+      long inputWatermark = stageWatermarks.getOrDefault(index, Long.MIN_VALUE);
+      OptionalLong endMillis =
+          inputWatermark == EventTime.FINAL_WATERMARK
+              ? getSourceTimes().findInputEnd(index)
+              : OptionalLong.empty();
+      stages.get(index).runUntilIdle(endMillis.isPresent() ? Long.MIN_VALUE : inputWatermark, timeMillis);
+      if (endMillis.isPresent()) {
+        stages.get(index).endEventTime(endMillis.getAsLong(), timeMillis);
+      }
       long limit = stages.get(index).getHeldEvents().getWatermarkLimit();
       propagateWatermark(
           stageWatermarks.computeIfPresent(index, (_, watermark) -> Math.min(watermark, limit)),

@@ -73,6 +73,12 @@ final class StageRunner<O> implements AutoCloseable {
     }
   }
 
+  /** Follows {@link #runUntilIdle} once the stage's bounded input has ended. */
+  void endEventTime(long endMillis, long timeMillis) {
+    operator.endEventTime(endMillis);
+    runUntilIdle(Long.MIN_VALUE, timeMillis);
+  }
+
   String getName() {
     return stage.name();
   }

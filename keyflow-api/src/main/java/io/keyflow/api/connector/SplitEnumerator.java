@@ -3,6 +3,7 @@ package io.keyflow.api.connector;
 import java.io.Closeable;
 import java.io.IOException;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 
 /** Discovers the splits of a source. Calls never overlap, but may come from different threads. */
@@ -73,6 +74,14 @@ public interface SplitEnumerator extends Closeable {
    */
   default long getFirstOffset(SplitPosition discovered) {
     return discovered.offset();
+  }
+
+  /**
+   * Returns, by split ID, the next offsets that a consumer group has committed, for {@link
+   * StartingOffsets#committed}. Returns empty if the source has no consumer groups.
+   */
+  default Optional<Map<String, Long>> fetchCommittedOffsets(String groupId) throws IOException {
+    return Optional.empty();
   }
 
   /**

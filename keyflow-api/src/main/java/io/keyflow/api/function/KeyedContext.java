@@ -1,5 +1,6 @@
 package io.keyflow.api.function;
 
+import io.keyflow.api.OutputTag;
 import io.keyflow.api.state.ListState;
 import io.keyflow.api.state.ListStateDescriptor;
 import io.keyflow.api.state.MapState;
@@ -30,6 +31,14 @@ public interface KeyedContext<O> extends StateReader {
 
   /** Sends {@code output} downstream with the timestamp {@link #getTimestamp}. */
   void emit(O output);
+
+  /**
+   * Like {@link #emit}, to the stage's side output {@code tag}. As with the main output, a value
+   * that no stage or sink consumes is discarded.
+   */
+  default <X> void output(OutputTag<X> tag, X value) {
+    throw new UnsupportedOperationException(getClass().getName() + " has no side outputs");
+  }
 
   /**
    * Keeps the current event among the job's rejected records. State changes and output of this call

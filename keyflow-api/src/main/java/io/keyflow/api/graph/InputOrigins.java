@@ -6,7 +6,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * What leads to one input of a stage.
  *
- * @param nodeNames the sources and stages that are directly before it
+ * @param nodeNames the sources and stages that are directly before it. A side output is named
+ *     {@code STAGE/TAG}
  * @param sourceNames all sources upstream
  * @param eventTimeSourceNames those of {@code sourceNames} that declare event time
  */

@@ -44,6 +44,14 @@ public record JobGraph(
         .toList();
   }
 
+  /** Returns the sources on which the watermark of the stage with {@code stageIndex} depends. */
+  public List<SourceNode<?>> listEventTimeSources(int stageIndex) {
+    List<String> names = listSourceNames(stageIndex);
+    return sources.stream()
+        .filter(source -> source.eventTime() != null && names.contains(source.name()))
+        .toList();
+  }
+
   /** Returns whether the output of one stage can reach another. */
   public boolean isUpstream(int stageIndex, int laterStageIndex) {
     return findReachedStages(stages.get(stageIndex).outputs(), new BitSet()).get(laterStageIndex);

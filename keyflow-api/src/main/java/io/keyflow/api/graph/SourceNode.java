@@ -2,6 +2,7 @@ package io.keyflow.api.graph;
 
 import io.keyflow.api.FailurePolicy;
 import io.keyflow.api.connector.Source;
+import io.keyflow.api.connector.StartingOffsets;
 import io.keyflow.api.format.SourceFormat;
 import io.keyflow.api.time.EventTime;
 import java.util.List;
@@ -20,8 +21,21 @@ public record SourceNode<T>(
     @Nullable EventTime<T> eventTime,
     @Nullable Source connector,
     FailurePolicy failurePolicy,
-    List<Edge<T, ?>> outputs) {
+    List<Edge<T, ?>> outputs,
+    StartingOffsets startingOffsets,
+    boolean isBounded) {
   public SourceNode {
     outputs = List.copyOf(outputs);
+  }
+
+  /** Creates an unbounded source that starts at the earliest offsets. */
+  public SourceNode(
+      String name,
+      SourceFormat<T> format,
+      @Nullable EventTime<T> eventTime,
+      @Nullable Source connector,
+      FailurePolicy failurePolicy,
+      List<Edge<T, ?>> outputs) {
+    this(name, format, eventTime, connector, failurePolicy, outputs, StartingOffsets.earliest(), false);
   }
 }

@@ -23,6 +23,9 @@ public record EventTime<T>(
     Duration idleTimeout,
     Duration maxClockSkew,
     boolean advancesWhileIdle) {
+  /** The watermark of a stage whose bounded input has ended. */
+  public static final long FINAL_WATERMARK = Long.MAX_VALUE - 1;
+
   private static final Duration DEFAULT_IDLE_TIMEOUT = Duration.ofSeconds(10);
   private static final Duration DEFAULT_MAX_CLOCK_SKEW = Duration.ofSeconds(1);
 

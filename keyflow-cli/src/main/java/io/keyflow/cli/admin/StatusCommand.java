@@ -36,6 +36,9 @@ public final class StatusCommand extends ReportCommand {
                     "source_lag_records",
                     "rejected_record_count")));
     text.append(describeJob(status));
+    if (status.path("finished").asBoolean(false)) {
+      text.append("\nThe job has finished: its bounded input is applied, saved and published.\n");
+    }
     text.append('\n')
         .append(
             formatFields(

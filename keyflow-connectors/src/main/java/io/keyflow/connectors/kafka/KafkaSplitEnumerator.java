@@ -68,6 +68,12 @@ final class KafkaSplitEnumerator implements SplitEnumerator {
   }
 
   @Override
+  public Optional<Map<String, Long>> fetchCommittedOffsets(String consumerGroupId)
+      throws IOException {
+    return Optional.of(topic.fetchCommittedOffsets(consumerGroupId));
+  }
+
+  @Override
   public void commitPositions(String clusterId, List<SplitPosition> positions) throws IOException {
     Map<TopicPartition, OffsetAndMetadata> offsets = new HashMap<>();
     for (SplitPosition position : positions) {

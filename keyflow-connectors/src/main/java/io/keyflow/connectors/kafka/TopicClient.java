@@ -21,6 +21,7 @@ import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.AdminClientConfig;
 import org.apache.kafka.clients.admin.CreateTopicsOptions;
 import org.apache.kafka.clients.admin.DescribeTopicsOptions;
+import org.apache.kafka.clients.admin.ListConsumerGroupOffsetsOptions;
 import org.apache.kafka.clients.admin.ListOffsetsOptions;
 import org.apache.kafka.clients.admin.ListOffsetsResult.ListOffsetsResultInfo;
 import org.apache.kafka.clients.admin.NewTopic;
@@ -248,6 +249,19 @@ final class TopicClient implements Closeable {
 
   private boolean isTopicVisible() throws IOException {
     return awaitResult("look up", admin.listTopics().names()).contains(topicName);
+  }
+
+  /** Returns, by split ID, the offsets of this topic that the group has committed. */
+  Map<String, Long> fetchCommittedOffsets(String groupId) throws IOException {
+    // An offset of an open transaction would replace the one that is returned.
+    var options = new ListConsumerGroupOffsetsOptions().requireStable(true);
+    return awaitResult(
+            "read the offsets of group '%s' for".formatted(groupId),
+            admin.listConsumerGroupOffsets(groupId, options).partitionsToOffsetAndMetadata())
+        .entrySet()
+        .stream()
+        .filter(entry -> entry.getKey().topic().equals(topicName) && entry.getValue() != null)
+        .collect(toMap(entry -> getSplitId(entry.getKey()), entry -> entry.getValue().offset()));
   }
 
   void commitOffsets(String groupId, Map<TopicPartition, OffsetAndMetadata> offsets)

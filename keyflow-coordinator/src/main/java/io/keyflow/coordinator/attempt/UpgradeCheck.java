@@ -6,10 +6,12 @@ import io.keyflow.coordinator.config.StateContinuation;
 import io.keyflow.coordinator.leader.BlockingCaller;
 import io.keyflow.coordinator.leader.LeaderContext;
 import io.keyflow.coordinator.metadata.MetadataQueries;
+import io.keyflow.coordinator.source.InputBounds;
 import io.keyflow.coordinator.source.SourceSurvey;
 import io.keyflow.coordinator.source.SplitDiscovery;
 import io.keyflow.coordinator.status.WaitReason;
 import io.keyflow.protocol.id.CheckpointId;
+import io.keyflow.protocol.manifest.InputPosition;
 import io.keyflow.protocol.manifest.JobDescriptor;
 import io.keyflow.protocol.metadata.CompletedCheckpoint;
 import io.keyflow.protocol.metadata.SplitChanges;
@@ -111,9 +113,14 @@ final class UpgradeCheck {
       return new Pending(Optional.empty());
     }
     SourceSurvey.Continuation continuation =
-        survey.get().continuePositions(context.getMetadata().getInput(), deployment.sources());
-    return continuation.refusal().isPresent()
-        ? new Refused(continuation.refusal().get())
+        survey.get().continuePositions(context.getMetadata().getInput(), deployment);
+    InputPosition input =
+        MetadataQueries.applySplitChanges(
+            MetadataQueries.getRestorableInput(context.getMetadata()), continuation.changes());
+    Optional<String> refusal =
+        continuation.refusal().or(() -> InputBounds.findRefusal(deployment.graph(), input));
+    return refusal.isPresent()
+        ? new Refused(refusal.get())
         : new Accepted(job, continuation.changes());
   }
 }

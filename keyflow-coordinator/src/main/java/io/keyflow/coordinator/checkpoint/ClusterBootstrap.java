@@ -113,7 +113,7 @@ public final class ClusterBootstrap implements LeaderComponent {
     } else if (metadata.getLastCheckpointId() == 0
         && context.getConfig().checkpoint().initialSavepoint().isEmpty()
         && discoveries.stream()
-            .allMatch(discovery -> discovery.getDiscoveredSplits().isPresent())) {
+            .allMatch(discovery -> discovery.getInitialPositions().isPresent())) {
       writeInitialManifest(metadata);
     }
   }
@@ -141,7 +141,7 @@ public final class ClusterBootstrap implements LeaderComponent {
   private void writeInitialManifest(ClusterMetadata metadata) {
     InputPosition.Builder input = InputPosition.newBuilder();
     discoveries.forEach(
-        discovery -> input.addAllSplits(discovery.getDiscoveredSplits().orElseThrow()));
+        discovery -> input.addAllSplits(discovery.getInitialPositions().orElseThrow()));
     Manifest manifest =
         Manifests.createHeader(metadata, 0, context.getWallMillis()).setInput(input).build();
     // ID 0 is not allocated to one leader, so the term keeps a deposed leader from overwriting the

@@ -8,11 +8,13 @@ import io.keyflow.api.evolution.JobComparison;
 import io.keyflow.api.evolution.JobSchema;
 import io.keyflow.api.evolution.Removals;
 import io.keyflow.api.graph.JobGraph;
+import io.keyflow.api.graph.SourceNode;
 import io.keyflow.api.graph.StageNode;
 import io.keyflow.protocol.manifest.JobCode;
 import io.keyflow.protocol.manifest.JobDescriptor;
 import io.keyflow.protocol.ownership.ClusterLocation;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.stream.Collectors;
@@ -44,6 +46,10 @@ public record JobDeployment(
 
   public boolean isDeployed() {
     return !code.getJarName().isEmpty();
+  }
+
+  public Optional<SourceNode<?>> findSourceNode(String sourceName) {
+    return graph.sources().stream().filter(node -> node.name().equals(sourceName)).findFirst();
   }
 
   /** Returns the job's durable description for an empty state. It is named after its stages. */

@@ -93,7 +93,7 @@ record Candidate(
         job,
         previous,
         previousJob,
-        Optional.of(SourceSurvey.surveySources(job.sources(), metadata)),
+        Optional.of(SourceSurvey.surveySources(job, metadata)),
         MetadataQueries.indexBySplit(metadata.getInput()).keySet(),
         earlierInput);
   }

@@ -6,6 +6,8 @@ import io.keyflow.api.evolution.JobSchema;
 import io.keyflow.api.evolution.Removals;
 import io.keyflow.checkpoint.OutputRecords;
 import io.keyflow.coordinator.config.JobDeployment;
+import io.keyflow.coordinator.metadata.MetadataQueries;
+import io.keyflow.coordinator.source.InputBounds;
 import io.keyflow.coordinator.source.SourceSurvey;
 import io.keyflow.coordinator.source.SplitBudget;
 import io.keyflow.protocol.manifest.InputPosition;
@@ -61,6 +63,9 @@ final class DeploymentPlan {
             .build();
     addedStages = List.copyOf(schema.listStagesAbsentFrom(stored));
     splitChanges = continuePositions(input);
+    InputBounds.findRefusal(
+            candidate.job().graph(), MetadataQueries.applySplitChanges(input, splitChanges))
+        .ifPresent(refusals::add);
     candidate.previousJob().ifPresent(this::describeDifferences);
     needsSavedCheckpoint = abandonsPositions() || abandonsOutput();
   }
@@ -111,7 +116,7 @@ final class DeploymentPlan {
       return SplitChanges.getDefaultInstance();
     }
     SourceSurvey.Continuation continuation =
-        candidate.survey().get().continuePositions(input, candidate.job().sources());
+        candidate.survey().get().continuePositions(input, candidate.job());
     continuation.refusal().ifPresent(refusals::add);
     List<SplitPosition> added = continuation.changes().getAddedList();
     if (SplitBudget.selectFittingSplits(input, added).size() < added.size()) {

@@ -1,6 +1,7 @@
 package io.keyflow.coordinator.rejected;
 
 import io.keyflow.api.graph.JobGraph;
+import io.keyflow.api.graph.SideOutput;
 import io.keyflow.checkpoint.Resubmissions;
 import io.keyflow.coordinator.restore.SkippedInput;
 import io.keyflow.protocol.rejected.ResubmissionPosition;
@@ -225,7 +226,9 @@ public final class RepeatedRejections {
       previousCount = names.size();
       for (var stage : graph.stages()) {
         if (names.contains(stage.name())) {
-          stage.inputs().forEach(input -> names.addAll(input.origins().nodeNames()));
+          stage.inputs().stream()
+              .flatMap(input -> input.origins().nodeNames().stream())
+              .forEach(name -> names.add(name.split(SideOutput.ORIGIN_SEPARATOR, 2)[0]));
         }
       }
     }

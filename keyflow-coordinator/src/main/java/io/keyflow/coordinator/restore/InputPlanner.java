@@ -1,6 +1,7 @@
 package io.keyflow.coordinator.restore;
 
 import io.keyflow.api.connector.Source;
+import io.keyflow.coordinator.config.JobDeployment;
 import io.keyflow.coordinator.status.WaitReason;
 import io.keyflow.protocol.manifest.InputPosition;
 import io.keyflow.protocol.manifest.Manifest;
@@ -23,13 +24,15 @@ final class InputPlanner {
   }
 
   private final RestorePlan plan;
+  private final JobDeployment job;
   private final Map<String, Source> sources;
   private final GivenPositions given;
 
   /** Resolves the request's positions once, so that every later call uses the same offsets. */
-  InputPlanner(RestorePlan plan, Map<String, Source> sources, Instant now) throws IOException {
+  InputPlanner(RestorePlan plan, JobDeployment job, Instant now) throws IOException {
     this.plan = plan;
-    this.sources = sources;
+    this.job = job;
+    this.sources = job.sources();
     this.given = callSources(() -> PositionResolver.resolvePositions(plan.request(), sources, now));
   }
 
@@ -40,16 +43,22 @@ final class InputPlanner {
 
   /** Returns where the state of {@code manifest} continues, whether or not that loses input. */
   InputPlan planInput(Manifest manifest) throws IOException {
-    return callSources(() -> addTruncations(plan.addEarlierDrops(replacePositions(manifest))));
+    InputPlan input =
+        callSources(() -> addTruncations(plan.addEarlierDrops(replacePositions(manifest))));
+    // RestorePlan.checkInput refuses changed input, whose ends cannot be read.
+    return input.repair().changedInput().isEmpty()
+        ? callSources(() -> RestoredBounds.completePositions(input, job))
+        : input;
   }
 
   /** Like {@link #planInput}, for the {@code manifest} of an empty state. */
   InputPlan planEmptyInput(Manifest manifest) throws IOException {
     List<SplitPosition> starts = discoverSplits();
-    return plan.planEmptyInput(
+    InputPlan input = plan.planEmptyInput(
         manifest,
         starts,
         callSources(() -> ReplacedPositions.listDroppedIds(plan.previous(), List.of(), sources)));
+    return callSources(() -> RestoredBounds.completePositions(input, job));
   }
 
   private InputPlan replacePositions(Manifest manifest) throws IOException {

@@ -8,6 +8,7 @@ import io.keyflow.api.connector.ResumePosition;
 import io.keyflow.api.connector.Source;
 import io.keyflow.api.connector.SplitEnumerator;
 import io.keyflow.api.connector.SplitPosition;
+import io.keyflow.coordinator.source.OffsetRangeVerifier;
 import io.keyflow.protocol.manifest.InputPosition;
 import io.keyflow.protocol.manifest.Manifest;
 import io.keyflow.protocol.manifest.SplitId;
@@ -77,7 +78,11 @@ record InputRepair(
       String identity,
       long offset,
       String fingerprint) {
-    return position.toBuilder()
+    var moved = position.toBuilder();
+    if (!identity.equals(position.getIdentity())) {
+      moved.clearEndOffset(); // It is an offset of other data.
+    }
+    return moved
         .setIdentity(identity)
         .setNextOffset(offset)
         .setFingerprint(fingerprint)
@@ -89,13 +94,6 @@ record InputRepair(
   /** Returns the start of a description that concerns {@code split}. */
   static String describeSplit(io.keyflow.protocol.manifest.SplitPosition split) {
     return "source %s, split %s: ".formatted(split.getId().getSource(), split.getId().getSplit());
-  }
-
-  /** Returns the verifier of {@code source}, whose splits are {@code starts}. Blocks. */
-  static PositionVerifier openVerifier(Source source, List<SplitPosition> starts)
-      throws IOException {
-    PositionVerifier verifier = source.createPositionVerifier();
-    return verifier == null ? new OffsetRangeVerifier(source, starts) : verifier;
   }
 
   InputRepair withManifest(Manifest newManifest) {
@@ -152,7 +150,7 @@ record InputRepair(
     }
     Set<String> existingSplitIds = starts.stream().map(SplitPosition::splitId).collect(toSet());
     Map<SplitId, Optional<Repair>> repairs = new HashMap<>();
-    try (PositionVerifier verifier = openVerifier(source, starts)) {
+    try (PositionVerifier verifier = OffsetRangeVerifier.openVerifier(source, starts)) {
       for (var stored : input.getSplitsList()) {
         SplitId id = stored.getId();
         if (id.getSource().equals(sourceName) && existingSplitIds.contains(id.getSplit())) {

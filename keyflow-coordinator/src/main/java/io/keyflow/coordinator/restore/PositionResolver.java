@@ -6,13 +6,14 @@ import io.keyflow.api.connector.Source;
 import io.keyflow.api.connector.SplitEnumerator;
 import io.keyflow.api.connector.SplitPosition;
 import io.keyflow.api.connector.SplitUnavailableException;
+import io.keyflow.coordinator.source.OffsetRangeVerifier;
+import io.keyflow.coordinator.source.SplitNames;
 import io.keyflow.protocol.manifest.SplitId;
 import java.io.IOException;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Collection;
-import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -90,7 +91,7 @@ final class PositionResolver {
   private void resolveSource(String sourceName, Source source) throws IOException {
     try (SplitEnumerator enumerator = source.createEnumerator()) {
       List<SplitPosition> splits = enumerator.discoverSplits();
-      try (PositionVerifier verifier = InputRepair.openVerifier(source, splits)) {
+      try (PositionVerifier verifier = OffsetRangeVerifier.openVerifier(source, splits)) {
         List<SplitOffset> offsets = request.positions();
         Map<SplitPosition, Long> offsetsBySplit =
             offsets != null
@@ -105,7 +106,7 @@ final class PositionResolver {
 
   private Map<SplitPosition, Long> matchOffsets(
       String sourceName, List<SplitPosition> splits, List<SplitOffset> offsets) {
-    Map<String, SplitPosition> splitsByName = indexSplits(splits);
+    Map<String, SplitPosition> splitsByName = SplitNames.indexSplits(splits);
     Map<SplitPosition, Long> offsetsBySplit = new LinkedHashMap<>();
     for (SplitOffset offset : offsets) {
       if (!offset.source().equals(sourceName)) {
@@ -128,21 +129,6 @@ final class PositionResolver {
       }
     }
     return offsetsBySplit;
-  }
-
-  /** Indexes each split by its ID, and a topic's partition {@code TOPIC-N} also by {@code N}. */
-  private static Map<String, SplitPosition> indexSplits(List<SplitPosition> splits) {
-    Map<String, SplitPosition> splitsByName = new HashMap<>();
-    splits.forEach(split -> splitsByName.put(split.splitId(), split));
-    if (splits.stream().map(SplitPosition::identity).distinct().count() == 1) {
-      for (SplitPosition split : splits) {
-        String number = split.splitId().substring(split.splitId().lastIndexOf('-') + 1);
-        if (number.matches("[0-9]+")) {
-          splitsByName.putIfAbsent(number, split);
-        }
-      }
-    }
-    return splitsByName;
   }
 
   private Map<SplitPosition, Long> findOffsets(

@@ -263,7 +263,7 @@ public final class RestoreProcedure {
       this.activity = activity;
       this.progress = progress;
       this.planner =
-          new InputPlanner(plan, deployment.sources(), Instant.ofEpochMilli(getWallMillis()));
+          new InputPlanner(plan, deployment, Instant.ofEpochMilli(getWallMillis()));
     }
 
     RestoreResult restoreState() throws IOException {

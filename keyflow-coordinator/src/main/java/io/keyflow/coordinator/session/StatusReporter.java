@@ -11,6 +11,7 @@ import io.keyflow.coordinator.membership.WorkerRates;
 import io.keyflow.coordinator.membership.WorkerSession;
 import io.keyflow.coordinator.metadata.MetadataQueries;
 import io.keyflow.coordinator.metadata.OutputQueries;
+import io.keyflow.coordinator.source.InputBounds;
 import io.keyflow.coordinator.status.CheckpointKind;
 import io.keyflow.coordinator.status.ClusterStatus;
 import io.keyflow.coordinator.status.CoordinatorStatus;
@@ -133,6 +134,7 @@ final class StatusReporter {
         MetadataQueries.getUnpublishedCheckpoints(metadata).stream()
             .mapToLong(checkpoint -> OutputQueries.countUnpublishedRecords(metadata, checkpoint))
             .sum(),
+        hasCheckpoint && isFinished(metadata),
         load.getSourceLagRecords(),
         isSourceLagOutdated(),
         membership.getJobLagMillis(),
@@ -152,6 +154,16 @@ final class StatusReporter {
         ZoneStatus.summarizeZones(workers, coordinators),
         workers,
         tracker.getTimelines());
+  }
+
+  private boolean isFinished(ClusterMetadata metadata) {
+    return MetadataQueries.getUnpublishedCheckpoints(metadata).isEmpty()
+        && context
+            .getJobs()
+            .findJob(metadata.getJob())
+            .filter(job -> job.fingerprint().equals(metadata.getJob().getFingerprint()))
+            .filter(job -> InputBounds.isFinished(job.graph(), metadata.getInput()))
+            .isPresent();
   }
 
   /** Omits samples that precede {@code latest}, because it can contain the same records. */

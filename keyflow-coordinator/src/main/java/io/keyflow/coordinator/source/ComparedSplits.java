@@ -73,9 +73,19 @@ public final class ComparedSplits {
       Map<String, Source> sources, String sourceName, List<SplitPosition> stored)
       throws IOException {
     try (var enumerator = requireNonNull(sources.get(sourceName)).createEnumerator()) {
-      List<SplitPosition> discovered = SourceEnumerator.discoverSplits(sourceName, enumerator);
-      return compareSplits(sources, sourceName, stored, discovered, enumerator);
+      return listSplits(sources, sourceName, stored, enumerator);
     }
+  }
+
+  /** Like {@link #listSplits(Map, String, List)}, with an open enumerator of that source. */
+  public static ComparedSplits listSplits(
+      Map<String, Source> sources,
+      String sourceName,
+      List<SplitPosition> stored,
+      SplitEnumerator enumerator)
+      throws IOException {
+    List<SplitPosition> discovered = SourceEnumerator.discoverSplits(sourceName, enumerator);
+    return compareSplits(sources, sourceName, stored, discovered, enumerator);
   }
 
   /**

@@ -4,15 +4,18 @@ import static java.util.Objects.requireNonNull;
 
 import io.keyflow.api.connector.Source;
 import io.keyflow.api.connector.SplitEnumerator;
+import io.keyflow.coordinator.config.JobDeployment;
 import io.keyflow.coordinator.metadata.MetadataQueries;
 import io.keyflow.protocol.manifest.InputPosition;
 import io.keyflow.protocol.manifest.SplitId;
 import io.keyflow.protocol.manifest.SplitPosition;
+import io.keyflow.protocol.metadata.ClusterMetadata;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -93,6 +96,27 @@ public final class SourceEnumerator {
     splits.forEach(
         split -> offsets.put(split.getId(), enumerator.getFirstOffset(toConnectorPosition(split))));
     return offsets;
+  }
+
+  /**
+   * Resolves {@code compared}, the result of the latest {@link #synchronizeSplits}, if {@code job}
+   * adds this source to the cluster and it does not simply start at its earliest offsets.
+   */
+  synchronized Optional<StartPositions> resolveStartPositions(
+      JobDeployment job, ClusterMetadata metadata, ComparedSplits compared) throws IOException {
+    boolean isNew =
+        metadata.getCheckpointsCount() == 0
+            || !metadata.getJob().getSourcesList().contains(sourceName);
+    SplitEnumerator open = enumerator;
+    if (open == null) {
+      throw new IOException("The enumerator of source %s is closed".formatted(sourceName));
+    }
+    return job.findSourceNode(sourceName)
+        .filter(node -> isNew && StartPositions.isNeeded(node))
+        .map(
+            node ->
+                StartPositions.resolvePositions(
+                    node, requireNonNull(sources.get(sourceName)), open, compared));
   }
 
   synchronized Map<SplitId, Long> getFirstOffsets(List<SplitPosition> splits) {

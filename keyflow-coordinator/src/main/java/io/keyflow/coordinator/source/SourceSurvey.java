@@ -1,6 +1,8 @@
 package io.keyflow.coordinator.source;
 
 import io.keyflow.api.connector.Source;
+import io.keyflow.api.graph.SourceNode;
+import io.keyflow.coordinator.config.JobDeployment;
 import io.keyflow.coordinator.metadata.MetadataQueries;
 import io.keyflow.protocol.manifest.InputPosition;
 import io.keyflow.protocol.manifest.SplitId;
@@ -14,6 +16,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.stream.Stream;
 
@@ -21,18 +24,21 @@ import java.util.stream.Stream;
  * The splits that the sources of a new job have, compared with the stored positions. Immutable.
  *
  * @param firstOffsets see {@link SourceEnumerator#getFirstOffsets}
+ * @param startsBySource see {@link SourceEnumerator#resolveStartPositions}
  */
 public record SourceSurvey(
     List<SplitPosition> discovered,
     List<ComparedSplits> comparisons,
-    Map<SplitId, Long> firstOffsets) {
+    Map<SplitId, Long> firstOffsets,
+    Map<String, StartPositions> startsBySource) {
   /** The changes by which the new job continues the positions, unless there is a refusal. */
   public record Continuation(SplitChanges changes, Optional<String> refusal) {}
 
-  /** Lists the splits of each of {@code sources}. Blocks. */
-  public static SourceSurvey surveySources(Map<String, Source> sources, ClusterMetadata metadata)
+  /** Lists the splits of each source of {@code job}. Blocks. */
+  public static SourceSurvey surveySources(JobDeployment job, ClusterMetadata metadata)
       throws IOException {
-    var survey = new SourceSurvey(new ArrayList<>(), new ArrayList<>(), new HashMap<>());
+    Map<String, Source> sources = job.sources();
+    var survey = new SourceSurvey(new ArrayList<>(), new ArrayList<>(), new HashMap<>(), new TreeMap<>());
     for (String name : new TreeSet<>(sources.keySet())) {
       var enumerator = new SourceEnumerator(name, sources);
       try {
@@ -45,6 +51,9 @@ public record SourceSurvey(
         survey.discovered.addAll(compared.listReadableSplits());
         survey.comparisons.add(compared);
         survey.firstOffsets.putAll(enumerator.getFirstOffsets(compared.getDiscoveredSplits()));
+        enumerator
+            .resolveStartPositions(job, metadata, compared)
+            .ifPresent(start -> survey.startsBySource.put(name, start));
       } catch (IOException e) {
         throw new IOException(
             "Cannot list the splits of source %s: %s".formatted(name, Failures.describeFailure(e)),
@@ -58,22 +67,42 @@ public record SourceSurvey(
 
   /** Returns empty until each of {@code discoveries} has a result. */
   public static Optional<SourceSurvey> combineResults(List<SplitDiscovery> discoveries) {
-    var survey = new SourceSurvey(new ArrayList<>(), new ArrayList<>(), new HashMap<>());
+    var survey = new SourceSurvey(new ArrayList<>(), new ArrayList<>(), new HashMap<>(), new TreeMap<>());
     for (SplitDiscovery discovery : discoveries) {
       if (discovery.getDiscoveredSplits().isEmpty()) {
         return Optional.empty();
       }
       survey.discovered.addAll(discovery.getDiscoveredSplits().get());
       survey.firstOffsets.putAll(discovery.getFirstOffsets());
+      discovery
+          .getStartPositions()
+          .ifPresent(start -> survey.startsBySource.put(discovery.getSourceName(), start));
       discovery.getComparedSplits().ifPresent(survey.comparisons::add);
     }
     return Optional.of(survey);
   }
 
-  /** Matches the positions of {@code input} with the splits of the surveyed {@code sources}. */
-  public Continuation continuePositions(InputPosition input, Map<String, Source> sources) {
+  /** Matches the positions of {@code input} with the splits of the surveyed {@code job}. */
+  public Continuation continuePositions(InputPosition input, JobDeployment job) {
+    Map<String, Source> sources = job.sources();
     var match = new SplitMatch(input.getSplitsList(), sources, discovered, comparisons);
-    return new Continuation(match.getChanges(firstOffsets), findRefusal(match, input, sources));
+    SplitChanges matched = match.getChanges(firstOffsets);
+    SplitChanges.Builder changes = matched.toBuilder().clearAdded();
+    InputPosition moved = MetadataQueries.applySplitChanges(input, changes.build());
+    Map<String, StartPositions> starts = new TreeMap<>(startsBySource);
+    starts.keySet().removeIf(name -> !InputBounds.selectPositions(name, moved).isEmpty());
+    for (SplitPosition split : matched.getAddedList()) {
+      String name = split.getId().getSource();
+      if (!starts.containsKey(name)
+          && job.findSourceNode(name).filter(SourceNode::isBounded).isEmpty()) {
+        changes.addAdded(split);
+      }
+    }
+    starts.values().forEach(start -> changes.addAllAdded(start.positions()));
+    return new Continuation(
+        changes.build(),
+        findRefusal(match, input, sources)
+            .or(() -> starts.values().stream().flatMap(start -> start.failure().stream()).findFirst()));
   }
 
   private static Optional<String> findRefusal(

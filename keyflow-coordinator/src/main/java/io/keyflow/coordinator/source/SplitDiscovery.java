@@ -3,6 +3,7 @@ package io.keyflow.coordinator.source;
 import static java.util.Objects.requireNonNull;
 
 import io.keyflow.api.connector.Source;
+import io.keyflow.api.graph.SourceNode;
 import io.keyflow.coordinator.checkpoint.CheckpointController;
 import io.keyflow.coordinator.config.JobDeployment;
 import io.keyflow.coordinator.leader.BlockingCaller;
@@ -47,7 +48,8 @@ public final class SplitDiscovery implements LeaderComponent {
       Map<SplitId, Long> firstOffsets,
       List<String> changes,
       List<String> omissions,
-      boolean hasUnavailableSplit) {}
+      boolean hasUnavailableSplit,
+      Optional<StartPositions> startPositions) {}
 
   /** The discovery that first found a split to be new, and the last checkpoint ID after it. */
   private record FirstDiscovery(long number, long lastCheckpointId) {}
@@ -97,6 +99,24 @@ public final class SplitDiscovery implements LeaderComponent {
    */
   public Optional<List<SplitPosition>> getDiscoveredSplits() {
     return findValidDiscovery().map(Discovery::splits);
+  }
+
+  String getSourceName() {
+    return sourceName;
+  }
+
+  /** See {@link SourceEnumerator#resolveStartPositions}. */
+  Optional<StartPositions> getStartPositions() {
+    return findValidDiscovery().flatMap(Discovery::startPositions);
+  }
+
+  /** Returns this source's positions in checkpoint 0, once they are known. */
+  public Optional<List<SplitPosition>> getInitialPositions() {
+    return getStartPositions().isEmpty()
+        ? getDiscoveredSplits()
+        : getStartPositions()
+            .filter(start -> start.failure().isEmpty())
+            .map(StartPositions::positions);
   }
 
   /** Is present if {@link #getDiscoveredSplits} is. */
@@ -198,6 +218,11 @@ public final class SplitDiscovery implements LeaderComponent {
               "New or renamed splits of source %s are not read, because the leader has another job or other sources than the workers. Restart all nodes with the same ones."
                   .formatted(sourceName)));
     }
+    getStartPositions()
+        .flatMap(StartPositions::failure)
+        .filter(_ -> context.getMetadata().getCheckpointsCount() == 0)
+        .ifPresent(
+            failure -> reasons.add(new WaitReason(WaitReason.Code.SOURCE_UNAVAILABLE, failure)));
     describeExcessSplits()
         .ifPresent(
             message -> reasons.add(new WaitReason(WaitReason.Code.SOURCE_UNAVAILABLE, message)));
@@ -320,7 +345,8 @@ public final class SplitDiscovery implements LeaderComponent {
         enumerator.getFirstOffsets(splits),
         compared.describeChanges(),
         omissions,
-        enumerator.hasUnavailableSplit() || lacksUnsavedSplit(metadata, splits));
+        enumerator.hasUnavailableSplit() || lacksUnsavedSplit(metadata, splits),
+        enumerator.resolveStartPositions(job, metadata, compared));
   }
 
   /** Returns whether {@code splits} lacks one that was read since the durable checkpoint. */
@@ -398,9 +424,7 @@ public final class SplitDiscovery implements LeaderComponent {
   }
 
   private List<SplitPosition> selectOwnPositions(ClusterMetadata metadata) {
-    return metadata.getInput().getSplitsList().stream()
-        .filter(split -> split.getId().getSource().equals(sourceName))
-        .toList();
+    return InputBounds.selectPositions(sourceName, metadata.getInput());
   }
 
   /** Before an upgrade has started, only a split of a known identity surely is the workers' too. */
@@ -425,10 +449,13 @@ public final class SplitDiscovery implements LeaderComponent {
         .build();
   }
 
+  /** A bounded source gets no further splits (R5). */
   private SplitChanges getMatchedChanges() {
+    boolean isBounded = job.findSourceNode(sourceName).filter(SourceNode::isBounded).isPresent();
     return findMatch()
         .filter(found -> found.getConflicts().isEmpty())
         .map(found -> requireNonNull(discovery).compared().selectChanges(found.getChanges()))
+        .map(changes -> isBounded ? changes.toBuilder().clearAdded().build() : changes)
         .orElse(SplitChanges.getDefaultInstance());
   }
 

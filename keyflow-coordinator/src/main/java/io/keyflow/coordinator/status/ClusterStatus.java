@@ -15,6 +15,8 @@ import org.jspecify.annotations.Nullable;
  * @param unprotectedKeyGroupCount those that have no backup at the replicated checkpoint
  * @param underprotectedKeyGroupCount those that have fewer than {@code checkpoint.backup-count}
  * @param skippedReplicationCount the replicated checkpoints that this leader has skipped
+ * @param finished all sources are bounded and have ended, their events and the event-time timers
+ *     are applied and saved, and all saved output is published
  * @param sourceLagOutdated a worker or a source is silent, so {@code sourceLagRecords} lacks the
  *     input since
  * @param lagMs an upper bound on the age of the input that the job has not processed
@@ -48,6 +50,7 @@ public record ClusterStatus(
     int underprotectedKeyGroupCount,
     long skippedReplicationCount,
     long unpublishedRecordCount,
+    boolean finished,
     long sourceLagRecords,
     boolean sourceLagOutdated,
     long lagMs,

@@ -39,6 +39,7 @@ import io.keyflow.coordinator.output.RefusedOutput;
 import io.keyflow.coordinator.rejected.RejectedRecordService;
 import io.keyflow.coordinator.savepoint.SavepointProcedure;
 import io.keyflow.coordinator.savepoint.SavepointRequest;
+import io.keyflow.coordinator.source.OffsetRangeVerifier;
 import io.keyflow.protocol.CoordinatorConfigurations;
 import io.keyflow.protocol.NodeAddress;
 import io.keyflow.protocol.coordinators.CoordinatorConfiguration;

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.keyflow.api.graph.IndexNode;
 import io.keyflow.api.graph.StageInput;
 import io.keyflow.api.graph.StageNode;
+import io.keyflow.api.time.EventTime;
 import io.keyflow.api.time.TimeDomain;
 import io.keyflow.operators.index.IndexWriter;
 import io.keyflow.operators.record.InputMatcher;
@@ -51,7 +52,7 @@ public final class FunctionCaller<O> {
     this.output = output;
     this.guard = guard;
     transaction = store.replaceTransaction(guard::checkActive);
-    context = new FunctionContext<>(slots, inputs, transaction, output, guard, event, metadata);
+    context = new FunctionContext<>(stage, slots, inputs, transaction, output, guard, event, metadata);
     indexWriter = stage.indexes().isEmpty() ? null : new IndexWriter(stage, slots, transaction);
     if (indexWriter != null) {
       transaction.setExpiryListener(this::emitIndexRemovals);
@@ -103,6 +104,33 @@ public final class FunctionCaller<O> {
 
   /** Fires a timer that the transaction deletes. Returns its failure, if any. */
   public @Nullable Throwable fireTimer(TimeDomain domain, long timestamp, long sourceTimestamp) {
+    return domain == TimeDomain.EVENT_TIME && context.getWatermark() == EventTime.FINAL_WATERMARK
+        ? fireTimerAfterInput(timestamp, sourceTimestamp)
+        : callTimerFunction(domain, timestamp, sourceTimestamp);
+  }
+
+  /**
+   * A backlog can end long before the watermark has followed it. So only the timers after its last
+   * event time see the final watermark, at which a periodic timer stops.
+   */
+  private @Nullable Throwable fireTimerAfterInput(long timestamp, long sourceTimestamp) {
+    boolean isAfterEnd = timestamp > context.getInputEnd();
+    TimerChainLimit limit = timerLoops.getChainLimit();
+    String key = transaction.getKey();
+    context.setWatermark(isAfterEnd ? EventTime.FINAL_WATERMARK : context.getInputEnd());
+    context.setChainEnded(!limit.permitsSuccessor(timestamp));
+    Throwable failure = callTimerFunction(TimeDomain.EVENT_TIME, timestamp, sourceTimestamp);
+    context.setChainEnded(false);
+    context.setWatermark(EventTime.FINAL_WATERMARK);
+    if (failure == null && isAfterEnd && !stage.timerFunction().hasFiniteTimerChains()) {
+      long nextTimestamp = context.getMinRegisteredTimestamp(TimeDomain.EVENT_TIME);
+      limit.recordCall(key, timestamp, nextTimestamp != Long.MAX_VALUE);
+    }
+    return failure;
+  }
+
+  private @Nullable Throwable callTimerFunction(
+      TimeDomain domain, long timestamp, long sourceTimestamp) {
     context.resetMinRegisteredTimestamps();
     metadata.set(
         domain == TimeDomain.EVENT_TIME ? timestamp : computeProcessingTimerTimestamp(),

@@ -2,10 +2,13 @@ package io.keyflow.operators.call;
 
 import static java.util.Objects.requireNonNull;
 
+import io.keyflow.api.OutputTag;
 import io.keyflow.api.codec.ByteWriter;
 import io.keyflow.api.function.KeyedContext;
 import io.keyflow.api.graph.IndexNode;
+import io.keyflow.api.graph.SideOutput;
 import io.keyflow.api.graph.StageContext;
+import io.keyflow.api.graph.StageNode;
 import io.keyflow.api.state.ListState;
 import io.keyflow.api.state.ListStateDescriptor;
 import io.keyflow.api.state.MapState;
@@ -14,6 +17,7 @@ import io.keyflow.api.state.SortedMapState;
 import io.keyflow.api.state.SortedMapStateDescriptor;
 import io.keyflow.api.state.ValueState;
 import io.keyflow.api.state.ValueStateDescriptor;
+import io.keyflow.api.time.EventTime;
 import io.keyflow.api.time.TimeDomain;
 import io.keyflow.operators.record.InputMatcher;
 import io.keyflow.operators.record.OperatorOutput;
@@ -23,6 +27,7 @@ import io.keyflow.operators.record.ResubmittedOffsets;
 import io.keyflow.state.store.KeyTransaction;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -45,8 +50,14 @@ public final class FunctionContext<O> implements StageContext<O> {
   private long watermark = Long.MIN_VALUE;
   private long processingTime;
   private boolean hasOutput;
+  private final Set<String> consumedTags;
+  private long inputEndMillis = EventTime.FINAL_WATERMARK;
+
+  /** Whether the call in progress may register no event-time timer; see {@link TimerChainLimit}. */
+  private boolean isChainEnded;
 
   FunctionContext(
+      StageNode<O> stage,
       StateSlots slots,
       InputMatcher inputs,
       KeyTransaction transaction,
@@ -54,6 +65,7 @@ public final class FunctionContext<O> implements StageContext<O> {
       CallGuard guard,
       CurrentEvent event,
       RecordMetadata metadata) {
+    this.consumedTags = SideOutput.listConsumedTags(stage);
     this.slots = slots;
     this.inputNames = inputs.getInputNames();
     this.inputSchemas = inputs.encodeSchemas();
@@ -109,6 +121,15 @@ public final class FunctionContext<O> implements StageContext<O> {
   }
 
   @Override
+  @SuppressWarnings("unchecked") // The edges of a stage with a side output take both kinds.
+  public <X> void output(OutputTag<X> tag, X value) {
+    requireNonNull(value, "value must not be null");
+    if (consumedTags.contains(tag.getName())) {
+      emit((O) new SideOutput(tag.getName(), value));
+    }
+  }
+
+  @Override
   public void emitWithTimestamp(O value, long timestamp) {
     var outputMetadata = new RecordMetadata();
     outputMetadata.set(
@@ -158,6 +179,11 @@ public final class FunctionContext<O> implements StageContext<O> {
 
   @Override
   public void registerTimer(TimeDomain domain, long timestamp) {
+    if (isChainEnded && domain == TimeDomain.EVENT_TIME) {
+      beginOutput();
+      output.rejectTimer(getKey(), domain, timestamp, TimerChainLimit.REJECTION_CAUSE);
+      return;
+    }
     int domainId = getDomainId(domain);
     transaction.registerTimer(domainId, timestamp);
     minRegisteredTimestamps[domainId] = Math.min(minRegisteredTimestamps[domainId], timestamp);
@@ -184,6 +210,19 @@ public final class FunctionContext<O> implements StageContext<O> {
 
   public void setWatermark(long watermark) {
     this.watermark = watermark;
+  }
+
+  /** Sets the greatest event time of the input, which counts only at the final watermark. */
+  public void setInputEnd(long inputEndMillis) {
+    this.inputEndMillis = inputEndMillis;
+  }
+
+  long getInputEnd() {
+    return inputEndMillis;
+  }
+
+  void setChainEnded(boolean isChainEnded) {
+    this.isChainEnded = isChainEnded;
   }
 
   public void setProcessingTime(long processingTime) {

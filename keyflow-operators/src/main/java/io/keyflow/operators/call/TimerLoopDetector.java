@@ -18,6 +18,11 @@ public final class TimerLoopDetector {
   static final int MAX_REPETITION_COUNT = 100_000;
 
   private final Map<String, Integer> repetitionCountsByKey = new HashMap<>();
+  private final TimerChainLimit chainLimit = new TimerChainLimit();
+
+  TimerChainLimit getChainLimit() {
+    return chainLimit;
+  }
 
   /** Records a timer's call that has returned. Returns its failure if it exceeds the limit. */
   @Nullable Throwable checkCall(FunctionContext<?> context, TimeDomain domain, long timestamp) {
@@ -51,5 +56,6 @@ public final class TimerLoopDetector {
 
   public void clear() {
     repetitionCountsByKey.clear();
+    chainLimit.clear();
   }
 }

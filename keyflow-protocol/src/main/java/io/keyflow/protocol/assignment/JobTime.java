@@ -117,6 +117,7 @@ public final class JobTime {
     }
     return merged
         .setHasDelayedCalls(left.getHasDelayedCalls() || right.getHasDelayedCalls())
+        .setAwaitsInputEnd(left.getAwaitsInputEnd() || right.getAwaitsInputEnd())
         .build();
   }
 }

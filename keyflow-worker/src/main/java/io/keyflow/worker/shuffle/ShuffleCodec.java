@@ -34,7 +34,7 @@ import java.util.List;
  * offsets   = 0 | 1 splitCount:u32 rangeCount:u32 (split:i32 next:i64)*
  *             (split:i32 firstHeld:i64 lastHeld:i64)*
  * watermark = millis:i64 idle:u8 idleReadUpTo:i64 timerLimit:i64 firstJump:i64
- *             event:i64
+ *             event:i64 end:i64
  * </pre>
  */
 final class ShuffleCodec {
@@ -247,13 +247,15 @@ final class ShuffleCodec {
         .writeLong(watermark.idleReadUpToNanos())
         .writeLong(watermark.timerLimitMillis())
         .writeLong(watermark.firstJumpMillis())
-        .writeLong(watermark.eventMillis());
+        .writeLong(watermark.eventMillis())
+        .writeLong(watermark.endMillis());
   }
 
   private static Watermark decodeWatermark(ByteBuf frame) {
     return new Watermark(
         frame.readLong(),
         frame.readBoolean(),
+        frame.readLong(),
         frame.readLong(),
         frame.readLong(),
         frame.readLong(),

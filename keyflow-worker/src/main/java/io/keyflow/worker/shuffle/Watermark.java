@@ -12,6 +12,8 @@ package io.keyflow.worker.shuffle;
  *     trusted, or {@link #NO_FIRST_JUMP}. The other components omit such splits until {@link
  *     #applyFirstJumps}
  * @param eventMillis {@code millis} without the idle advance of sources
+ * @param endMillis the greatest event time of the splits if all of them have ended and no earlier
+ *     stage has a timer or a held event left, and otherwise {@link #NOT_ENDED}
  */
 public record Watermark(
     long millis,
@@ -19,13 +21,15 @@ public record Watermark(
     long idleReadUpToNanos,
     long timerLimitMillis,
     long firstJumpMillis,
-    long eventMillis) {
+    long eventMillis,
+    long endMillis) {
+  public static final long NOT_ENDED = Long.MAX_VALUE;
   public static final long NO_FIRST_JUMP = Long.MAX_VALUE;
   public static final long NO_TIMER_LIMIT = Long.MAX_VALUE;
   public static final long NO_IDLE_SPLIT = Long.MAX_VALUE;
 
   /** The watermark of no splits: the identity of {@link #mergeWith}. */
-  public static final Watermark NONE = new Watermark(Long.MIN_VALUE, true);
+  public static final Watermark NONE = ofEndedSplit(Long.MIN_VALUE, Long.MIN_VALUE);
 
   public Watermark(long millis, boolean isIdle) {
     this(millis, isIdle, NO_IDLE_SPLIT);
@@ -36,13 +40,19 @@ public record Watermark(
   }
 
   public Watermark(long millis, boolean isIdle, long idleReadUpToNanos, long timerLimitMillis) {
-    this(millis, isIdle, idleReadUpToNanos, timerLimitMillis, NO_FIRST_JUMP, millis);
+    this(millis, isIdle, idleReadUpToNanos, timerLimitMillis, NO_FIRST_JUMP, millis, NOT_ENDED);
   }
 
   /** Returns the watermark of an active split whose first jump, to {@code millis}, is pending. */
   public static Watermark ofFirstJump(long millis) {
     return new Watermark(
-        Long.MIN_VALUE, true, NO_IDLE_SPLIT, NO_TIMER_LIMIT, millis, Long.MIN_VALUE);
+        Long.MIN_VALUE, true, NO_IDLE_SPLIT, NO_TIMER_LIMIT, millis, Long.MIN_VALUE, NOT_ENDED);
+  }
+
+  /** Returns the watermark of a bounded split that has ended. It stays idle without confirmations. */
+  public static Watermark ofEndedSplit(long millis, long endMillis) {
+    return new Watermark(
+        millis, true, NO_IDLE_SPLIT, NO_TIMER_LIMIT, NO_FIRST_JUMP, millis, endMillis);
   }
 
   public boolean hasFirstJump() {
@@ -75,13 +85,13 @@ public record Watermark(
             idleReadUpToNanos,
             timerLimitMillis,
             firstJumpMillis,
-            Math.min(eventMillis, maxMillis));
+            Math.min(eventMillis, maxMillis), endMillis);
   }
 
   /** Returns this idle watermark, advanced to {@code newMillis} without an event. */
   public Watermark advanceWhileIdle(long newMillis) {
     return new Watermark(
-        newMillis, isIdle, idleReadUpToNanos, timerLimitMillis, firstJumpMillis, eventMillis);
+        newMillis, isIdle, idleReadUpToNanos, timerLimitMillis, firstJumpMillis, eventMillis, endMillis);
   }
 
   /**
@@ -95,7 +105,8 @@ public record Watermark(
         Math.min(idleReadUpToNanos, other.idleReadUpToNanos),
         Math.min(timerLimitMillis, other.timerLimitMillis),
         Math.min(firstJumpMillis, other.firstJumpMillis),
-        mergeTimes(eventMillis, other, other.eventMillis));
+        mergeTimes(eventMillis, other, other.eventMillis),
+        Math.max(endMillis, other.endMillis));
   }
 
   private long mergeTimes(long ownMillis, Watermark other, long otherMillis) {
@@ -113,6 +124,7 @@ public record Watermark(
             idleReadUpToNanos + offsetNanos,
             timerLimitMillis,
             firstJumpMillis,
-            eventMillis);
+            eventMillis,
+            endMillis);
   }
 }

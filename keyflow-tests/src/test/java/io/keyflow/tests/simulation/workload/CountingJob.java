@@ -4,6 +4,7 @@ import io.keyflow.api.EventStream;
 import io.keyflow.api.Job;
 import io.keyflow.api.JobBuilder;
 import io.keyflow.api.KeyedStream;
+import io.keyflow.api.OutputTag;
 import io.keyflow.api.SourceStream;
 import io.keyflow.api.Stage;
 import io.keyflow.api.codec.Codecs;
@@ -52,6 +53,7 @@ public record CountingJob(
   /** Longer than any run, and shorter than a jump of a wall clock, so no key may expire (K6). */
   private static final Duration TIME_TO_LIVE = Duration.ofMinutes(50);
 
+  private static final OutputTag<OutputEvent> COPIES = new OutputTag<>("copies", OutputEvent.class);
   private static final int RECENT_EVENT_COUNT = 3;
   private static final ValueStateDescriptor<Totals> TOTALS =
       new ValueStateDescriptor<>("totals", Codecs.of(Totals.class));
@@ -67,7 +69,7 @@ public record CountingJob(
 
   @Override
   public void define(JobBuilder job) {
-    SourceStream<InputEvent> input = job.readJson(SOURCE, InputEvent.class);
+    SourceStream<InputEvent> input = readInput(job, SOURCE);
     if (shape.hasTimers()) {
       input =
           input.withEventTime(
@@ -84,13 +86,14 @@ public record CountingJob(
       AuditStage.addStage(events, revision);
     }
     Stage<OutputEvent> keys = addStage(events.keyBy(InputEvent.class, InputEvent::key), KEY_STAGE);
+    EventStream<OutputEvent> output = shape.hasSideOutput() ? keys.getSideOutput(COPIES) : keys;
     if (shape.hasSink()) {
-      keys.writeJson(SINK, OutputEvent.class, OutputEvent::getKey);
+      output.writeJson(SINK, OutputEvent.class, OutputEvent::getKey);
     }
     if (shape.hasSecondStage()) {
       var _ =
           addStage(
-              keys.map(OutputEvent::event)
+              output.map(OutputEvent::event)
                   .filter(event -> !event.isTimerOutput())
                   .keyBy(InputEvent.class, InputEvent::group),
               GROUP_STAGE);
@@ -103,7 +106,7 @@ public record CountingJob(
           trueClock);
     }
     if (revision.readsHistory()) {
-      job.readJson(HISTORY_SOURCE, InputEvent.class)
+      readInput(job, HISTORY_SOURCE)
           .filter(_ -> false)
           .keyBy(InputEvent.class, InputEvent::key)
           .process("history-keys", (_, _) -> {});
@@ -115,6 +118,12 @@ public record CountingJob(
     if (revision.audit() == JobRevision.Audit.LAST) {
       AuditStage.addStage(events, revision);
     }
+  }
+
+  private SourceStream<InputEvent> readInput(JobBuilder job, String name) {
+    SourceStream<InputEvent> input =
+        job.readJson(name, InputEvent.class).withStartingOffsets(shape.startingOffsets());
+    return shape.isBounded() ? input.withBoundedInput() : input;
   }
 
   /** Some events come from a clock that is ahead. The last ones, without a timer, never do. */
@@ -169,7 +178,9 @@ public record CountingJob(
     }
 
     private void emitOutput(KeyedContext<OutputEvent> context, InputEvent event, Totals previous) {
-      context.emit(new OutputEvent(event, previous.count() + previous.firedTimerCount(), revision));
+      var output = new OutputEvent(event, previous.count() + previous.firedTimerCount(), revision);
+      context.emit(output);
+      context.output(COPIES, output);
     }
 
     /** Returns the totals before the addition. */

@@ -99,9 +99,16 @@ public final class InputProducer {
     return keys;
   }
 
+  public void setProducing(boolean isProducing) {
+    this.isProducing = isProducing;
+  }
+
   /** Stops the input after one last event per split, which moves the watermark past every timer. */
   public void finishInput() {
     isProducing = false;
+    if (shape.isBounded()) {
+      return; // The final watermark must fire the last timers.
+    }
     events.runFor(Duration.ofMillis(2 * InputEvent.TIMER_DELAY_MILLIS));
     for (int split = 0; split < source.getSplitCount(); split++) {
       produceEvent(split, Optional.empty());

@@ -1,5 +1,6 @@
 package io.keyflow.tests.simulation.workload;
 
+import io.keyflow.api.connector.StartingOffsets;
 import java.util.List;
 
 /** The features that the simulated job uses. */
@@ -8,7 +9,10 @@ public record JobShape(
     boolean hasTimers,
     boolean hasSink,
     boolean hasTimeouts,
-    boolean hasIndexes) {
+    boolean hasIndexes,
+    StartingOffsets startingOffsets,
+    boolean isBounded,
+    boolean hasSideOutput) {
   public static final JobShape ALL_FEATURES = new JobShape(true, true, true);
 
   /** Creates a job without the {@link TimeoutStages}. */
@@ -19,6 +23,16 @@ public record JobShape(
   /** Creates a job without the {@link IndexedStages}. */
   public JobShape(boolean hasSecondStage, boolean hasTimers, boolean hasSink, boolean hasTimeouts) {
     this(hasSecondStage, hasTimers, hasSink, hasTimeouts, false);
+  }
+
+  /** Creates a job that reads all input for ever, and has no side output. */
+  public JobShape(boolean hasSecondStage, boolean hasTimers, boolean hasSink, boolean hasTimeouts, boolean hasIndexes) {
+    this(hasSecondStage, hasTimers, hasSink, hasTimeouts, hasIndexes, StartingOffsets.earliest(), false, false);
+  }
+
+  /** Returns a job with both counting stages, whose sink and second stage read a side output. */
+  public static JobShape ofInput(StartingOffsets startingOffsets, boolean isBounded) {
+    return new JobShape(true, true, true, false, false, startingOffsets, isBounded, true);
   }
 
   /** Returns the names of the counting stages, which are also the view names. */

@@ -84,6 +84,7 @@ final class KeyedEpoch<O> {
   private long forwardedDueMillis = Progress.UNKNOWN_TIME;
   private long forwardedWatermarkMillis = Long.MIN_VALUE;
   private long forwardedTimerLimitMillis = Watermark.NO_TIMER_LIMIT;
+  private long forwardedEndMillis = Watermark.NOT_ENDED;
   private TaskOutput<O> output;
 
   KeyedEpoch(KeyedTask<O> task, KeyedOperator operator, TaskOutput<O> output, KeyedTaskPlan plan) {
@@ -396,6 +397,7 @@ final class KeyedEpoch<O> {
             .limitIdleAdvance(progress.eventTime().applyTimerLimit(), clock)
             .applyFirstJumps();
     clocks.advanceEventTime(watermarkGate.admitWatermark(inputWatermark, clock.getElapsedNanos()));
+    clocks.applyInputEnd(inputWatermark.endMillis());
     if (progress.isReplayed()) {
       // An earlier attempt has admitted this watermark, and its input has been applied again.
       clocks.advanceEventTime(
@@ -405,7 +407,7 @@ final class KeyedEpoch<O> {
     timerGate.advanceInput(progress.dueMillis(), clocks.getProcessingMillis());
     if (progress.isReplayed() && !isInputReplayed) {
       isInputReplayed = true;
-      replayTracker.recordMarker(clocks.getEventTimeMillis());
+      replayTracker.recordMarker(clocks.getDueEventMillis());
       epoch.listener().onReplayMarker();
     }
   }
@@ -433,7 +435,9 @@ final class KeyedEpoch<O> {
             operator.getNextProcessingTimerMillis(),
             hasBlockedCalls(areTimersPaused),
             clock.getElapsedNanos());
+    long endMillis = getOutputEndMillis();
     if (!isProgressPending
+        && endMillis == forwardedEndMillis
         && dueMillis == forwardedDueMillis
         && (isCaughtUp || !hasCaughtUp)
         && isIdle == isOutputIdle
@@ -444,6 +448,7 @@ final class KeyedEpoch<O> {
     forwardedWatermarkMillis = watermarkMillis;
     forwardedTimerLimitMillis = timerLimitMillis;
     forwardedDueMillis = dueMillis;
+    forwardedEndMillis = endMillis;
     isProgressPending = false;
     isOutputIdle = isIdle;
     operator.setOutputIdle(isIdle);
@@ -455,7 +460,8 @@ final class KeyedEpoch<O> {
                 isIdle ? inputWatermark.idleReadUpToNanos() : Watermark.NO_IDLE_SPLIT,
                 timerLimitMillis,
                 Watermark.NO_FIRST_JUMP,
-                Math.min(watermarkMillis, inputWatermark.eventMillis())),
+                Math.min(watermarkMillis, inputWatermark.eventMillis()),
+                endMillis),
             hasCaughtUp,
             replayTracker.isFinished(),
             heldEventDriver.limitReadUpToNanos(readUpToNanos),
@@ -478,6 +484,18 @@ final class KeyedEpoch<O> {
         forwardedWatermarkMillis, Math.min(firedMillis, heldEvents.getWatermarkLimit()));
   }
 
+  /** The output ends after the input, the event-time timers and the held events (K15). */
+  private long getOutputEndMillis() {
+    if (!definition.eventTime().isDeclared()) {
+      return Watermark.NONE.endMillis();
+    }
+    return inputWatermark.endMillis() != Watermark.NOT_ENDED
+            && clocks.getTimerLimitMillis() == Watermark.NO_TIMER_LIMIT
+            && heldEvents.getWatermarkLimit() == Long.MAX_VALUE
+        ? inputWatermark.endMillis()
+        : Watermark.NOT_ENDED;
+  }
+
   /**
    * Returns whether later stages' timers wait for calls of this task. They do not for a key that
    * has failed for long (T1).
@@ -487,7 +505,7 @@ final class KeyedEpoch<O> {
     return heldEvents.getLatestFirstFailureMillis()
             > nowMillis - MILLISECONDS.convert(definition.maxTimerDelay())
         || heldEvents.getNextDueNanos() <= clock.getElapsedNanos()
-        || clocks.getTimerLimitMillis() < clocks.getEventTimeMillis()
+        || clocks.getTimerLimitMillis() < clocks.getDueEventMillis()
         || (areTimersPaused && operator.getNextProcessingTimerMillis() <= nowMillis);
   }
 }

@@ -3,6 +3,7 @@ package io.keyflow.worker.task.keyed;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import com.google.protobuf.UnknownFieldSet;
+import io.keyflow.api.time.EventTime;
 import io.keyflow.operators.KeyedOperator;
 import io.keyflow.operators.held.HeldEvents;
 import io.keyflow.protocol.assignment.JobTime;
@@ -53,6 +54,7 @@ final class StageClocks {
   /** In a stage with an index, a key has expired only once it is removed (Q7). */
   private final boolean isExpiryLogged;
 
+  private final boolean isBounded;
   private final StageWatermark.Builder saved;
   private final BitSet keyGroups;
   private final long restoredJobMillis;
@@ -86,6 +88,10 @@ final class StageClocks {
       jobClock.startOnce(saved.getJobTimeMillis(), clock.getElapsedNanos());
     }
     operator.advanceWatermark(saved.getEventTimeMillis());
+    isBounded = definition.eventTime().isBounded();
+    if (saved.hasInputEndMillis()) {
+      operator.endEventTime(saved.getInputEndMillis());
+    }
     keyGroups = plan.keyGroups();
     saved.getExpiryLimitsList().forEach(this::restoreLimit);
     if (saved.hasMaxExpiredTimeMillis()) {
@@ -136,6 +142,24 @@ final class StageClocks {
       saved.setEventTimeMillis(watermarkMillis);
       operator.advanceWatermark(watermarkMillis);
     }
+  }
+
+  /** Returns the operator's watermark, which unlike {@link #getEventTimeMillis} can be final. */
+  long getDueEventMillis() {
+    return saved.hasInputEndMillis() ? EventTime.FINAL_WATERMARK : getEventTimeMillis();
+  }
+
+  /** Makes the watermark final if the input's {@link Watermark#endMillis} shows its end (K15). */
+  void applyInputEnd(long endMillis) {
+    if (endMillis != Watermark.NOT_ENDED && awaitsInputEnd()) {
+      saved.setInputEndMillis(endMillis);
+      operator.endEventTime(endMillis);
+    }
+  }
+
+  /** A leaving worker lacks the other workers' input, so it cannot tell the end. */
+  private boolean awaitsInputEnd() {
+    return isBounded && !saved.hasInputEndMillis() && !keyGroups.isEmpty();
   }
 
   /** Returns the greatest watermark at which the output of no event-time timer is late. */
@@ -225,7 +249,7 @@ final class StageClocks {
    */
   private long admitSourceTime(long sourceMillis) {
     PendingSourceTime previous = pending;
-    var latest = new PendingSourceTime(sourceMillis, getEventTimeMillis(), processingMillis);
+    var latest = new PendingSourceTime(sourceMillis, getDueEventMillis(), processingMillis);
     if (haveTimersFired(latest.watermarkMillis(), latest.processingMillis())) {
       pending = null;
       return sourceMillis;
@@ -273,7 +297,7 @@ final class StageClocks {
 
   private void recordExpiryLimits() {
     saved.clearExpiryLimits().addAllExpiryLimits(expiryLimits);
-    if (timeToLive != null && !haveTimersFired(getEventTimeMillis(), processingMillis)) {
+    if (timeToLive != null && !haveTimersFired(getDueEventMillis(), processingMillis)) {
       BitSet others = (BitSet) keyGroups.clone();
       expiryLimits.forEach(limit -> others.andNot(KeyGroupSets.decode(limit.getKeyGroups())));
       saved.addExpiryLimits(
@@ -286,8 +310,9 @@ final class StageClocks {
     HeldEvents heldEvents = operator.getHeldEvents();
     SnapshotTimes.Builder times =
         SnapshotTimes.newBuilder()
+            .setAwaitsInputEnd(awaitsInputEnd())
             .setHasDelayedCalls(
-                !haveTimersFired(getEventTimeMillis(), processingMillis)
+                !haveTimersFired(getDueEventMillis(), processingMillis)
                     || heldEvents.getSizeBytes() > 0);
     if (heldEvents.getReadUpToLimitMillis() != Long.MAX_VALUE) {
       times.setHeldReadUpToMillis(heldEvents.getReadUpToLimitMillis());

@@ -22,16 +22,19 @@ import java.util.Set;
  *     idle. Empty unless a source with idle advance allows less disorder than another source
  * @param forwardsIdleness whether a later stage also has event time from other sources, which this
  *     stage must not hold back while its own are idle
+ * @param isBounded whether it is declared, and only by bounded sources
  */
 public record StageEventTime(
-    boolean isDeclared, OptionalLong idleDisorderMillis, boolean forwardsIdleness) {
+    boolean isDeclared, OptionalLong idleDisorderMillis, boolean forwardsIdleness, boolean isBounded) {
   public static StageEventTime of(JobGraph graph, StageNode<?> stage) {
     Set<String> sourceNames = listEventTimeSources(stage);
+    boolean isBounded = !sourceNames.isEmpty();
     long maxDisorderMillis = 0;
     long minAdvancingDisorderMillis = Long.MAX_VALUE;
     for (SourceNode<?> source : graph.sources()) {
       EventTime<?> eventTime = source.eventTime();
       if (eventTime != null && sourceNames.contains(source.name())) {
+        isBounded &= source.isBounded();
         long disorderMillis = MILLISECONDS.convert(eventTime.maxDisorder());
         maxDisorderMillis = Math.max(maxDisorderMillis, disorderMillis);
         if (eventTime.advancesWhileIdle()) {
@@ -44,7 +47,8 @@ public record StageEventTime(
         minAdvancingDisorderMillis < maxDisorderMillis
             ? OptionalLong.of(maxDisorderMillis)
             : OptionalLong.empty(),
-        meetsOtherSources(graph, stage, sourceNames));
+        meetsOtherSources(graph, stage, sourceNames),
+        isBounded);
   }
 
   /** Applies {@link #idleDisorderMillis} to the watermark of the stage's input. */

@@ -288,15 +288,6 @@ final class ResubmissionRouter {
             }
           };
         };
-    return switch (edge) {
-      case KeyedEdge<I, T> keyed ->
-          new KeyedEdge<>(
-              transform,
-              keyed.keySelector(),
-              keyed.payloadEncoder(),
-              keyed.stageIndex(),
-              keyed.inputIndex());
-      case SinkEdge<I, T> sink -> new SinkEdge<>(transform, sink.format(), sink.sinkIndex());
-    };
+    return edge.withTransform(transform);
   }
 }

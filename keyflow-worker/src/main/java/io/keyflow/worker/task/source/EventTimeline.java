@@ -10,7 +10,8 @@ import java.util.List;
  * Follows the event timestamps of one split, and separates those that it trusts from jumps. A
  * timestamp more than {@code maxStepMillis} after its predecessors is a jump: the end of a gap in
  * the input, or a wrong clock. A later timestamp that returns to the time before the jump cancels
- * it. A jump that lasts for {@code jumpDelayNanos} is trusted, with all that followed it.
+ * it. A jump that lasts for {@code jumpDelayNanos} is trusted, with all that followed it. The
+ * split's first timestamp is a jump too, and is trusted sooner once some others agree with it.
  *
  * <p>Invariants: the trusted time never decreases; {@code origins} ascends, and its first element
  * is the trusted time.
@@ -23,6 +24,11 @@ final class EventTimeline {
   /** Jumps that are closer together than this fraction of the delay share an entry. */
   private static final int ENTRIES_PER_DELAY = 16;
 
+  /** The first jump needs only this fraction of the delay, once it has that many timestamps. */
+  private static final int DELAYS_PER_FIRST_DELAY = 20;
+
+  private static final int MIN_FIRST_TIMESTAMP_COUNT = 10;
+
   private final long maxDisorderMillis;
   private final long maxStepMillis;
   private final long jumpDelayNanos;
@@ -34,6 +40,7 @@ final class EventTimeline {
   private int jumpCount;
   private long headMillis = NONE;
   private long readingNanos;
+  private long timestampCount;
 
   EventTimeline(long maxDisorderMillis, long maxStepMillis, long jumpDelayNanos) {
     this.maxDisorderMillis = maxDisorderMillis;
@@ -58,6 +65,7 @@ final class EventTimeline {
 
   /** Adds a timestamp, which may exceed the usual step by {@code extraStepMillis}. */
   void addTimestamp(long timestamp, long extraStepMillis) {
+    timestampCount++;
     if (timestamp > headMillis) {
       if (timestamp > headMillis + maxStepMillis + extraStepMillis) {
         addJump(readingNanos);
@@ -78,7 +86,7 @@ final class EventTimeline {
   /** Adds time in which a contradicting record would have been read. */
   void addReadingTime(long durationNanos) {
     readingNanos += durationNanos;
-    while (jumpCount > 0 && readingNanos - jumpNanos[0] >= jumpDelayNanos) {
+    while (jumpCount > 0 && readingNanos - jumpNanos[0] >= computeOldestJumpDelayNanos()) {
       jumpCount--;
       System.arraycopy(origins, 1, origins, 0, jumpCount);
       System.arraycopy(jumpNanos, 1, jumpNanos, 0, jumpCount);
@@ -111,8 +119,16 @@ final class EventTimeline {
     }
   }
 
+  private long computeOldestJumpDelayNanos() {
+    return origins[0] == NONE && timestampCount >= MIN_FIRST_TIMESTAMP_COUNT
+        ? jumpDelayNanos / DELAYS_PER_FIRST_DELAY
+        : jumpDelayNanos;
+  }
+
+  /** The first jump has its own entry, because a later one must not share its shorter delay. */
   private void addJump(long startReadingNanos) {
     if (jumpCount == 0
+        || origins[jumpCount - 1] == NONE
         || startReadingNanos - jumpNanos[jumpCount - 1] > jumpDelayNanos / ENTRIES_PER_DELAY) {
       origins[jumpCount] = headMillis;
       jumpNanos[jumpCount++] = startReadingNanos;

@@ -85,6 +85,9 @@ final class SourceEpoch<T> {
   /** The view of the reader, if the latest seek has omitted splits that wait for the replay. */
   private @Nullable SubsetReader subsetReader;
 
+  /** The view through which a bounded source is read. */
+  private @Nullable BoundedReader boundedReader;
+
   private int activeSplitCount;
 
   /** Whether a split has reached its catch-up offset, or has none. */
@@ -129,6 +132,7 @@ final class SourceEpoch<T> {
     splits.forEach(split -> splitsById.put(split.getId(), split));
     checksSplitList =
         (definition.node().eventTime() != null || definition.hasTimeToLive())
+            && !definition.node().isBounded()
             && (splits.stream().anyMatch(split -> epoch.splits().isFirstOfSource(split.getNumber()))
                 || epoch.splits().lacksSource(definition.node().name()));
     if (!checksSplitList) {
@@ -197,7 +201,8 @@ final class SourceEpoch<T> {
   }
 
   /** Reads one batch, and returns the result of {@link Tasklet#runStep}. */
-  long readRecords(SourceReader taskReader) throws IOException {
+  long readRecords(SourceReader connectorReader) throws IOException {
+    SourceReader taskReader = applyEndOffsets(connectorReader);
     SourceReader reader = subsetReader == null ? taskReader : subsetReader;
     if (poller.commitFinishedJobs() && !catchUp.isConfirmed()) {
       // The next poll can wait for records.
@@ -278,6 +283,19 @@ final class SourceEpoch<T> {
     return pollReader(reader);
   }
 
+  private SourceReader applyEndOffsets(SourceReader reader) {
+    if (!definition.node().isBounded()) {
+      return reader;
+    }
+    if (boundedReader == null || !boundedReader.isViewOf(reader)) {
+      Map<String, Long> endOffsets = new HashMap<>();
+      splits.forEach(
+          split -> endOffsets.put(split.getName(), split.getStartPosition().getEndOffset()));
+      boundedReader = new BoundedReader(reader, endOffsets);
+    }
+    return boundedReader;
+  }
+
   /**
    * Returns the indexes of the only splits that may be read, or null for all. Until the whole job
    * has reached its positions, new input is limited to that of one queue, because its state would
@@ -327,6 +345,7 @@ final class SourceEpoch<T> {
     }
     // The lost worker may have seen rows that this worker's tables still lack (K9).
     if (futureSplits.isEmpty()
+        || definition.node().isBounded()
         || !definition.tables().isEmpty()
         || definition.config().replayBufferSize().bytes() == 0
         || !catchUp.isConfirmed()
@@ -450,8 +469,13 @@ final class SourceEpoch<T> {
 
   private SplitState createSplit(SplitPosition position, boolean isRecovery) {
     EventTime<T> declaration = definition.node().eventTime();
+    SplitPosition.Builder start = position.toBuilder().clearEndOffset();
+    if (definition.node().isBounded()) {
+      // A split without an end offset did not exist when the ends were fixed.
+      start.setEndOffset(position.hasEndOffset() ? position.getEndOffset() : position.getNextOffset());
+    }
     return new SplitState(
-        position,
+        start.build(),
         epoch.splits().getNumber(position.getId()),
         declaration == null
             ? null
@@ -538,7 +562,7 @@ final class SourceEpoch<T> {
       writeProgress();
     }
     output.flush();
-    if (areAllSplitsDropping()) {
+    if (areAllSplitsDropping() || (boundedReader != null && boundedReader.isExhausted())) {
       return BLOCKED_POLL_INTERVAL_NANOS;
     }
     if (pollSchedule != null && reader.isDeliveringOnSchedule()) {

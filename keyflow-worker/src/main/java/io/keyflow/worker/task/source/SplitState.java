@@ -173,7 +173,17 @@ final class SplitState {
   }
 
   Watermark getWatermark() {
-    return watermark == null ? Watermark.NONE : watermark.getMergeableWatermark();
+    if (watermark == null) {
+      return Watermark.NONE;
+    }
+    return hasEnded() ? watermark.getEndedWatermark() : watermark.getMergeableWatermark();
+  }
+
+  /** Returns whether all records before the end offset of a bounded split are in the output. */
+  boolean hasEnded() {
+    return start.hasEndOffset()
+        && getNextOffset() >= start.getEndOffset()
+        && heldRecords.isEmpty();
   }
 
   /**

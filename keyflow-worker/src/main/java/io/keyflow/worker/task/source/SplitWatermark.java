@@ -34,6 +34,12 @@ final class SplitWatermark {
   /** A longer time between two signs of progress is not counted as reading time. */
   private static final long MAX_READING_GAP_NANOS = SECONDS.toNanos(1);
 
+  /**
+   * The reading time for which one event of a backlog counts. It is evidence against a jump as an
+   * event of live input is, but arrives much faster. The default delay ends after 10,000 events.
+   */
+  private static final long BACKLOG_EVENT_NANOS = MILLISECONDS.toNanos(2);
+
   /** Periods of half the jump delay: events in four of them span at least the whole delay. */
   private static final int LIVE_PERIOD_COUNT = 4;
 
@@ -117,6 +123,9 @@ final class SplitWatermark {
       }
     } else {
       liveEventExcess--;
+      if (readUpToNanos < sampleNanos - MAX_READING_GAP_NANOS) {
+        timeline.addReadingTime(BACKLOG_EVENT_NANOS);
+      }
     }
     boolean isAheadOfRecord =
         timestamp > recordTimestamp + maxSkewMillis && recordTimestamp >= MIN_RECORD_TIMESTAMP;
@@ -164,6 +173,12 @@ final class SplitWatermark {
     long firstMillis = timeline.getNextTrustedMillis();
     return Watermark.ofFirstJump(
         subtractDisorder(isUnsetOrInSeconds(firstMillis) ? timeline.getHeadMillis() : firstMillis));
+  }
+
+  /** Returns the watermark of a split that has no further events. */
+  Watermark getEndedWatermark() {
+    return Watermark.ofEndedSplit(
+        subtractDisorder(timeline.getTrustedMillis()), timeline.getHeadMillis());
   }
 
   /** Continues from a checkpoint, or from the end of a replayed segment. */

@@ -17,15 +17,25 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Thread ownership: the source task's thread.
  */
-final class SubsetReader implements SourceReader {
+sealed class SubsetReader implements SourceReader permits BoundedReader {
   private final SourceReader reader;
-  private final int[] activeIndexes;
+  private int[] activeIndexes;
   private List<ResumePosition> positions = List.of();
 
   /** {@code activeIndexes} are the ascending indexes of the splits to read. */
   SubsetReader(SourceReader reader, int[] activeIndexes) {
     this.reader = reader;
     this.activeIndexes = activeIndexes;
+  }
+
+  /** Replaces the splits to read, from the next {@link #resumeSplits} on. */
+  void setActiveIndexes(int[] activeIndexes) {
+    this.activeIndexes = activeIndexes;
+  }
+
+  /** Decides whether a record that the reader has delivered is passed on. */
+  boolean admitRecord(int splitIndex, long recordOffset) {
+    return true;
   }
 
   @Override
@@ -53,6 +63,9 @@ final class SubsetReader implements SourceReader {
               int arrayOffset,
               int length,
               RecordAttributes attributes) {
+            if (!admitRecord(activeIndexes[splitIndex], recordOffset)) {
+              return;
+            }
             handler.onRecord(
                 activeIndexes[splitIndex],
                 recordOffset,
@@ -71,6 +84,9 @@ final class SubsetReader implements SourceReader {
               byte[] prefix,
               String cause,
               RecordAttributes attributes) {
+            if (!admitRecord(activeIndexes[splitIndex], recordOffset)) {
+              return;
+            }
             handler.onInvalidRecord(
                 activeIndexes[splitIndex],
                 recordOffset,

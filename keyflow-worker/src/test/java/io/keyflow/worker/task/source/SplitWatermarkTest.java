@@ -72,6 +72,29 @@ class SplitWatermarkTest {
   }
 
   @Test
+  void givesABackfillAWatermarkAfterASecondDespiteWrongFirstAndLastRecords() {
+    addEvent(BACKLOG_START + 47 * HOUR);
+    for (int index = 0; index <= 20; index++) {
+      addEvent(BACKLOG_START + index);
+    }
+    addEvent(BACKLOG_START + 47 * HOUR);
+
+    pollFor(1000, _ -> {});
+
+    assertThat(getWatermark()).isEqualTo(BACKLOG_START + 20 - DISORDER - 1);
+  }
+
+  @Test
+  void trailsTheGapsOfALargeBacklogByEventsAndNotByTime() {
+    long start = START - 100_000 * HOUR;
+    for (int index = 0; index < 50_000; index++) {
+      addEvent(start + index * HOUR);
+    }
+
+    assertThat(getWatermark()).isBetween(start + 39_000 * HOUR, start + 41_000 * HOUR);
+  }
+
+  @Test
   void ignoresOneCurrentRecordInAPauseOfABackfill() {
     readUntilTrusted(BACKLOG_START);
 

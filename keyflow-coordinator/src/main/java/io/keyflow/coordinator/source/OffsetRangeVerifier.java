@@ -1,4 +1,4 @@
-package io.keyflow.coordinator.restore;
+package io.keyflow.coordinator.source;
 
 import static java.util.Objects.requireNonNull;
 
@@ -15,13 +15,13 @@ import java.util.Map;
 import java.util.Optional;
 
 /** Verifies the positions of a source that has no verifier, by its splits' identities and ends. */
-final class OffsetRangeVerifier implements PositionVerifier {
+public final class OffsetRangeVerifier implements PositionVerifier {
   private record AvailableRange(SplitPosition start, long endOffset) {}
 
   private final Map<String, AvailableRange> rangesBySplitId = new HashMap<>();
 
   /** Fetches the end offsets of {@code starts}, which are all splits that may be verified. */
-  OffsetRangeVerifier(Source source, List<SplitPosition> starts) throws IOException {
+  public OffsetRangeVerifier(Source source, List<SplitPosition> starts) throws IOException {
     try (SourceReader reader = source.createReader()) {
       reader.assignSplits(starts);
       long[] endOffsets = reader.fetchEndOffsets();
@@ -30,6 +30,13 @@ final class OffsetRangeVerifier implements PositionVerifier {
         rangesBySplitId.put(start.splitId(), new AvailableRange(start, endOffsets[index]));
       }
     }
+  }
+
+  /** Returns the verifier of {@code source}, whose splits are {@code starts}. Blocks. */
+  public static PositionVerifier openVerifier(Source source, List<SplitPosition> starts)
+      throws IOException {
+    PositionVerifier verifier = source.createPositionVerifier();
+    return verifier == null ? new OffsetRangeVerifier(source, starts) : verifier;
   }
 
   @Override
