@@ -80,6 +80,7 @@ public final class SourceStream<T> extends EventStream<T> {
   }
 
   SourceNode<T> buildNode() {
-    return new SourceNode<>(name, format, eventTime, connector, failurePolicy, outputs, startingOffsets, isBounded);
+    return new SourceNode<>(
+        name, format, eventTime, connector, failurePolicy, outputs, startingOffsets, isBounded);
   }
 }

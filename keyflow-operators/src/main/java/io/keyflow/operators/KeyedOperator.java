@@ -76,7 +76,9 @@ public interface KeyedOperator extends AutoCloseable {
   /** Raises the event-time watermark. {@link #fireTimers} then fires the timers at or below it. */
   void advanceWatermark(long watermarkMillis);
 
-  /** Makes the watermark final, after bounded input whose greatest event time is {@code endMillis}. */
+  /**
+   * Makes the watermark final, after bounded input whose greatest event time is {@code endMillis}.
+   */
   void endEventTime(long endMillis);
 
   /** Raises the time on which TTL runs (K6). */

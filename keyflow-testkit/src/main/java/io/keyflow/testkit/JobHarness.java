@@ -468,7 +468,9 @@ public final class JobHarness implements AutoCloseable {
           inputWatermark == EventTime.FINAL_WATERMARK
               ? getSourceTimes().findInputEnd(index)
               : OptionalLong.empty();
-      stages.get(index).runUntilIdle(endMillis.isPresent() ? Long.MIN_VALUE : inputWatermark, timeMillis);
+      stages
+          .get(index)
+          .runUntilIdle(endMillis.isPresent() ? Long.MIN_VALUE : inputWatermark, timeMillis);
       if (endMillis.isPresent()) {
         stages.get(index).endEventTime(endMillis.getAsLong(), timeMillis);
       }

@@ -58,10 +58,31 @@ class BoundedInputTest {
   }
 
   @Test
+  void closesEverySlidingWindowThatFollowsTheLastEvent() {
+    var windows = Windows.ofSliding(Duration.ofMillis(1000), Duration.ofMillis(1));
+    Job job =
+        builder ->
+            readTimes(builder, "a", true)
+                .keyBy(Codecs.LONG, _ -> "key")
+                .aggregateWindows(
+                    "w", windows, Codecs.LONG, () -> 0L, (count, _) -> count + 1, Long::sum)
+                .map(WindowResult::value)
+                .writeJson("out", Long.class, _ -> "");
+    try (var harness = new JobHarness(job)) {
+      sendTimes(harness, "a", 5000);
+
+      harness.endInput("a");
+
+      assertThat(readOutput(harness)).hasSize(1000).containsOnly(1L);
+    }
+  }
+
+  @Test
   void followsTheUnboundedSourceAfterTheBoundedOneHasEnded() {
     Job job =
         builder ->
-            countWindows(readTimes(builder, "a", true).mergeWith(readTimes(builder, "b", false)), "w")
+            countWindows(
+                    readTimes(builder, "a", true).mergeWith(readTimes(builder, "b", false)), "w")
                 .writeJson("out", Long.class, _ -> "");
     try (var harness = new JobHarness(job)) {
       sendTimes(harness, "a", 1);

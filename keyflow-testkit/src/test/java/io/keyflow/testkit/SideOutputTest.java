@@ -51,6 +51,25 @@ class SideOutputTest {
   }
 
   @Test
+  void joinWritesToASideOutput() {
+    Job job =
+        builder -> {
+          var numbers = splitNumbers(builder).keyBy(Codecs.LONG, _ -> "key");
+          numbers
+              .intervalJoin(numbers)
+              .between(Duration.ZERO, Duration.ZERO)
+              .process("pairs", (left, right, context) -> context.output(ODD, left + "=" + right))
+              .getSideOutput(ODD)
+              .writeJson("out", String.class, _ -> "");
+        };
+    try (var harness = new JobHarness(job)) {
+      harness.sendRecord("numbers", "1");
+
+      assertThat(readValues(harness, "out")).containsExactly("\"1=1\"");
+    }
+  }
+
+  @Test
   void keepsNoSideOutputOfAFailedCall() {
     try (var harness =
         new JobHarness(

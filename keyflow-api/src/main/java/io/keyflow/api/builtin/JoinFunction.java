@@ -116,6 +116,11 @@ public final class JoinFunction<L, R, O>
   }
 
   @Override
+  public boolean hasFiniteTimerChains() {
+    return true;
+  }
+
+  @Override
   public List<StateDescriptor> getStates() {
     return List.of(header, left.events(), right.events(), scansBySequence);
   }

@@ -2,6 +2,7 @@ package io.keyflow.api.builtin;
 
 import static java.util.Objects.requireNonNull;
 
+import io.keyflow.api.OutputTag;
 import io.keyflow.api.function.JoinContext;
 import io.keyflow.api.function.ProcessJoinFunction;
 import io.keyflow.api.graph.StageContext;
@@ -96,5 +97,10 @@ final class PairEmitter<L, R, O> implements JoinContext<O>, JoinCondition.PairVi
   @Override
   public void emit(O output) {
     context.emitWithTimestamp(requireNonNull(output, "output must not be null"), outputTimestamp);
+  }
+
+  @Override
+  public <X> void output(OutputTag<X> tag, X value) {
+    context.outputWithTimestamp(tag, value, outputTimestamp);
   }
 }

@@ -46,6 +46,11 @@ public abstract sealed class WindowFunction<T, A>
   }
 
   @Override
+  public final boolean hasFiniteTimerChains() {
+    return true;
+  }
+
+  @Override
   public final boolean requiresEventTime() {
     return domain == TimeDomain.EVENT_TIME;
   }

@@ -1,5 +1,7 @@
 package io.keyflow.api.function;
 
+import io.keyflow.api.OutputTag;
+
 /** The key, times and output of one pair of a join, valid only during the call that received it. */
 public interface JoinContext<O> {
   String getKey();
@@ -30,4 +32,7 @@ public interface JoinContext<O> {
 
   /** Sends {@code output} downstream with the timestamp {@link #getTimestamp}. */
   void emit(O output);
+
+  /** Like {@link #emit}, to the stage's side output {@code tag}. */
+  <X> void output(OutputTag<X> tag, X value);
 }

@@ -36,6 +36,14 @@ public record SourceNode<T>(
       @Nullable Source connector,
       FailurePolicy failurePolicy,
       List<Edge<T, ?>> outputs) {
-    this(name, format, eventTime, connector, failurePolicy, outputs, StartingOffsets.earliest(), false);
+    this(
+        name,
+        format,
+        eventTime,
+        connector,
+        failurePolicy,
+        outputs,
+        StartingOffsets.earliest(),
+        false);
   }
 }

@@ -1,5 +1,6 @@
 package io.keyflow.api.graph;
 
+import io.keyflow.api.OutputTag;
 import io.keyflow.api.function.KeyedContext;
 import org.jspecify.annotations.Nullable;
 
@@ -10,6 +11,11 @@ public interface StageContext<O> extends KeyedContext<O> {
 
   /** Like {@link #emit}, with {@code timestamp} instead of {@link #getTimestamp}. */
   void emitWithTimestamp(O output, long timestamp);
+
+  /** Like {@link #output}, with {@code timestamp} instead of {@link #getTimestamp}. */
+  default <X> void outputWithTimestamp(OutputTag<X> tag, X value, long timestamp) {
+    throw new UnsupportedOperationException(getClass().getName() + " has no side outputs");
+  }
 
   /**
    * Returns whether the current event derives from an operator's resubmission, and so is never

@@ -54,10 +54,12 @@ final class InputPlanner {
   /** Like {@link #planInput}, for the {@code manifest} of an empty state. */
   InputPlan planEmptyInput(Manifest manifest) throws IOException {
     List<SplitPosition> starts = discoverSplits();
-    InputPlan input = plan.planEmptyInput(
-        manifest,
-        starts,
-        callSources(() -> ReplacedPositions.listDroppedIds(plan.previous(), List.of(), sources)));
+    InputPlan input =
+        plan.planEmptyInput(
+            manifest,
+            starts,
+            callSources(
+                () -> ReplacedPositions.listDroppedIds(plan.previous(), List.of(), sources)));
     return callSources(() -> RestoredBounds.completePositions(input, job));
   }
 

@@ -262,8 +262,7 @@ public final class RestoreProcedure {
       this.request = plan.request();
       this.activity = activity;
       this.progress = progress;
-      this.planner =
-          new InputPlanner(plan, deployment, Instant.ofEpochMilli(getWallMillis()));
+      this.planner = new InputPlanner(plan, deployment, Instant.ofEpochMilli(getWallMillis()));
     }
 
     RestoreResult restoreState() throws IOException {

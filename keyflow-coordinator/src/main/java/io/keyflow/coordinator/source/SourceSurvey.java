@@ -38,7 +38,8 @@ public record SourceSurvey(
   public static SourceSurvey surveySources(JobDeployment job, ClusterMetadata metadata)
       throws IOException {
     Map<String, Source> sources = job.sources();
-    var survey = new SourceSurvey(new ArrayList<>(), new ArrayList<>(), new HashMap<>(), new TreeMap<>());
+    var survey =
+        new SourceSurvey(new ArrayList<>(), new ArrayList<>(), new HashMap<>(), new TreeMap<>());
     for (String name : new TreeSet<>(sources.keySet())) {
       var enumerator = new SourceEnumerator(name, sources);
       try {
@@ -67,7 +68,8 @@ public record SourceSurvey(
 
   /** Returns empty until each of {@code discoveries} has a result. */
   public static Optional<SourceSurvey> combineResults(List<SplitDiscovery> discoveries) {
-    var survey = new SourceSurvey(new ArrayList<>(), new ArrayList<>(), new HashMap<>(), new TreeMap<>());
+    var survey =
+        new SourceSurvey(new ArrayList<>(), new ArrayList<>(), new HashMap<>(), new TreeMap<>());
     for (SplitDiscovery discovery : discoveries) {
       if (discovery.getDiscoveredSplits().isEmpty()) {
         return Optional.empty();
@@ -102,7 +104,11 @@ public record SourceSurvey(
     return new Continuation(
         changes.build(),
         findRefusal(match, input, sources)
-            .or(() -> starts.values().stream().flatMap(start -> start.failure().stream()).findFirst()));
+            .or(
+                () ->
+                    starts.values().stream()
+                        .flatMap(start -> start.failure().stream())
+                        .findFirst()));
   }
 
   private static Optional<String> findRefusal(

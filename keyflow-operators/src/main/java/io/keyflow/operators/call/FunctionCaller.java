@@ -52,7 +52,8 @@ public final class FunctionCaller<O> {
     this.output = output;
     this.guard = guard;
     transaction = store.replaceTransaction(guard::checkActive);
-    context = new FunctionContext<>(stage, slots, inputs, transaction, output, guard, event, metadata);
+    context =
+        new FunctionContext<>(stage, slots, inputs, transaction, output, guard, event, metadata);
     indexWriter = stage.indexes().isEmpty() ? null : new IndexWriter(stage, slots, transaction);
     if (indexWriter != null) {
       transaction.setExpiryListener(this::emitIndexRemovals);

@@ -121,11 +121,16 @@ public final class FunctionContext<O> implements StageContext<O> {
   }
 
   @Override
-  @SuppressWarnings("unchecked") // The edges of a stage with a side output take both kinds.
   public <X> void output(OutputTag<X> tag, X value) {
+    outputWithTimestamp(tag, value, getTimestamp());
+  }
+
+  @Override
+  @SuppressWarnings("unchecked") // The edges of a stage with a side output take both kinds.
+  public <X> void outputWithTimestamp(OutputTag<X> tag, X value, long timestamp) {
     requireNonNull(value, "value must not be null");
     if (consumedTags.contains(tag.getName())) {
-      emit((O) new SideOutput(tag.getName(), value));
+      emitWithTimestamp((O) new SideOutput(tag.getName(), value), timestamp);
     }
   }
 

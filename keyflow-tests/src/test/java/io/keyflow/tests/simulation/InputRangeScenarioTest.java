@@ -10,7 +10,6 @@ import io.keyflow.coordinator.source.InputBounds;
 import io.keyflow.coordinator.status.WaitReason;
 import io.keyflow.protocol.manifest.SplitPosition;
 import io.keyflow.protocol.manifest.StageWatermark;
-import io.keyflow.testsupport.connector.SimulatedSource;
 import io.keyflow.tests.simulation.cluster.ClusterSpec;
 import io.keyflow.tests.simulation.cluster.SimulatedDeployer;
 import io.keyflow.tests.simulation.fault.FaultInjector;
@@ -18,6 +17,7 @@ import io.keyflow.tests.simulation.fault.FaultKind;
 import io.keyflow.tests.simulation.workload.CountingJob;
 import io.keyflow.tests.simulation.workload.JobRevision;
 import io.keyflow.tests.simulation.workload.JobShape;
+import io.keyflow.testsupport.connector.SimulatedSource;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
@@ -82,7 +82,9 @@ class InputRangeScenarioTest extends SimulationScenario {
   @Test
   void heldKeyDelaysTheEndOfLaterStagesAndOfTheJob() {
     startBoundedJob();
-    cluster.getProducer().poisonKey(cluster.getProducer().getKeys().getFirst(), Duration.ofSeconds(30));
+    cluster
+        .getProducer()
+        .poisonKey(cluster.getProducer().getKeys().getFirst(), Duration.ofSeconds(30));
     runForSeconds(20);
 
     assertThat(getReadPercent()).isEqualTo(100);

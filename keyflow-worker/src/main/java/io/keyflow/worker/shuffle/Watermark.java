@@ -49,7 +49,9 @@ public record Watermark(
         Long.MIN_VALUE, true, NO_IDLE_SPLIT, NO_TIMER_LIMIT, millis, Long.MIN_VALUE, NOT_ENDED);
   }
 
-  /** Returns the watermark of a bounded split that has ended. It stays idle without confirmations. */
+  /**
+   * Returns the watermark of a bounded split that has ended. It stays idle without confirmations.
+   */
   public static Watermark ofEndedSplit(long millis, long endMillis) {
     return new Watermark(
         millis, true, NO_IDLE_SPLIT, NO_TIMER_LIMIT, NO_FIRST_JUMP, millis, endMillis);
@@ -85,13 +87,20 @@ public record Watermark(
             idleReadUpToNanos,
             timerLimitMillis,
             firstJumpMillis,
-            Math.min(eventMillis, maxMillis), endMillis);
+            Math.min(eventMillis, maxMillis),
+            endMillis);
   }
 
   /** Returns this idle watermark, advanced to {@code newMillis} without an event. */
   public Watermark advanceWhileIdle(long newMillis) {
     return new Watermark(
-        newMillis, isIdle, idleReadUpToNanos, timerLimitMillis, firstJumpMillis, eventMillis, endMillis);
+        newMillis,
+        isIdle,
+        idleReadUpToNanos,
+        timerLimitMillis,
+        firstJumpMillis,
+        eventMillis,
+        endMillis);
   }
 
   /**

@@ -93,7 +93,8 @@ public record CountingJob(
     if (shape.hasSecondStage()) {
       var _ =
           addStage(
-              output.map(OutputEvent::event)
+              output
+                  .map(OutputEvent::event)
                   .filter(event -> !event.isTimerOutput())
                   .keyBy(InputEvent.class, InputEvent::group),
               GROUP_STAGE);

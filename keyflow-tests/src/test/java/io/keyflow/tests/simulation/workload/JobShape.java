@@ -26,8 +26,21 @@ public record JobShape(
   }
 
   /** Creates a job that reads all input for ever, and has no side output. */
-  public JobShape(boolean hasSecondStage, boolean hasTimers, boolean hasSink, boolean hasTimeouts, boolean hasIndexes) {
-    this(hasSecondStage, hasTimers, hasSink, hasTimeouts, hasIndexes, StartingOffsets.earliest(), false, false);
+  public JobShape(
+      boolean hasSecondStage,
+      boolean hasTimers,
+      boolean hasSink,
+      boolean hasTimeouts,
+      boolean hasIndexes) {
+    this(
+        hasSecondStage,
+        hasTimers,
+        hasSink,
+        hasTimeouts,
+        hasIndexes,
+        StartingOffsets.earliest(),
+        false,
+        false);
   }
 
   /** Returns a job with both counting stages, whose sink and second stage read a side output. */

@@ -25,7 +25,10 @@ import java.util.Set;
  * @param isBounded whether it is declared, and only by bounded sources
  */
 public record StageEventTime(
-    boolean isDeclared, OptionalLong idleDisorderMillis, boolean forwardsIdleness, boolean isBounded) {
+    boolean isDeclared,
+    OptionalLong idleDisorderMillis,
+    boolean forwardsIdleness,
+    boolean isBounded) {
   public static StageEventTime of(JobGraph graph, StageNode<?> stage) {
     Set<String> sourceNames = listEventTimeSources(stage);
     boolean isBounded = !sourceNames.isEmpty();

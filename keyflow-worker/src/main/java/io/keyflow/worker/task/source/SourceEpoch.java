@@ -472,7 +472,8 @@ final class SourceEpoch<T> {
     SplitPosition.Builder start = position.toBuilder().clearEndOffset();
     if (definition.node().isBounded()) {
       // A split without an end offset did not exist when the ends were fixed.
-      start.setEndOffset(position.hasEndOffset() ? position.getEndOffset() : position.getNextOffset());
+      start.setEndOffset(
+          position.hasEndOffset() ? position.getEndOffset() : position.getNextOffset());
     }
     return new SplitState(
         start.build(),

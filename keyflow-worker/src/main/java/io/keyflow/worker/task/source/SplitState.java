@@ -181,9 +181,7 @@ final class SplitState {
 
   /** Returns whether all records before the end offset of a bounded split are in the output. */
   boolean hasEnded() {
-    return start.hasEndOffset()
-        && getNextOffset() >= start.getEndOffset()
-        && heldRecords.isEmpty();
+    return start.hasEndOffset() && getNextOffset() >= start.getEndOffset() && heldRecords.isEmpty();
   }
 
   /**
