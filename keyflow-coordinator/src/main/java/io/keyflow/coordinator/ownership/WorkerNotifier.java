@@ -57,6 +57,7 @@ public final class WorkerNotifier implements LeaderComponent {
   private long sharedVersion;
   private long repetitionNanos;
   private long nextStateCheckNanos;
+  private long maxResidentBytes;
   private ClusterMetadata notified;
   private boolean isRestored;
   private int restoringWorkerCount;
@@ -110,6 +111,7 @@ public final class WorkerNotifier implements LeaderComponent {
     if (context.getNowNanos() >= repetitionNanos) {
       repetitionNanos = context.getNowNanos() + REPETITION_INTERVAL.toNanos();
       sentStates.clear();
+      maxResidentBytes = computeMaxResidentBytes();
     }
     if (context.getNowNanos() >= nextStateCheckNanos) {
       nextStateCheckNanos = context.getNowNanos() + STATE_CHECK_INTERVAL.toNanos();
@@ -143,6 +145,7 @@ public final class WorkerNotifier implements LeaderComponent {
             .setRestoringWorkerCount(restoringWorkerCount)
             .addAllPausedIncarnations(listPausedMembers())
             .setQueueLimitBytes(selectQueueLimitBytes())
+            .setMaxResidentBytes(maxResidentBytes)
             .setSuspended(metadata.getSuspended())
             .setReplaced(context.isReplaced())
             .setRestartSafe(isRestartSafe.getAsBoolean())
@@ -153,6 +156,7 @@ public final class WorkerNotifier implements LeaderComponent {
             .clearReplicatedCheckpointId()
             .clearRestoringWorkerCount()
             .clearReplaced()
+            .clearMaxResidentBytes()
             .build();
     if (!urgent.equals(urgentSharedFields)) {
       urgentSharedFields = urgent;
@@ -219,6 +223,14 @@ public final class WorkerNotifier implements LeaderComponent {
         .filter(limitBytes -> limitBytes > 0)
         .min()
         .orElse(0);
+  }
+
+  private long computeMaxResidentBytes() {
+    return context.getConfig().checkpoint().backups()
+        ? ResidentLimit.computeLimitBytes(
+            membership.getMembers().stream().map(ResidentLimit.Worker::of).toList(),
+            context.getConfig().checkpoint().backupCount())
+        : ResidentLimit.NONE;
   }
 
   private List<Long> listPausedMembers() {

@@ -133,6 +133,7 @@ final class AttemptRunner {
   /** Applies what the leader knows about the other members' progress in the current attempt. */
   void applyClusterState(ClusterState state) {
     dataflow.setQueueLimit(state.getQueueLimitBytes());
+    dataflow.setMaxResidentBytes(state.getMaxResidentBytes());
     dataflow.getBackups().recordPausedPeers(state.getPausedIncarnationsList());
     loader.setRestoringWorkerCount(state.getRestoringWorkerCount());
     if (state.getRestored()) {

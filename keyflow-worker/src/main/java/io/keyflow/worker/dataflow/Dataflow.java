@@ -135,6 +135,9 @@ public interface Dataflow extends AutoCloseable {
   /** Applies the least result of {@link #checkQueues} on any worker. */
   void setQueueLimit(long limitBytes);
 
+  /** Limits the state in memory to what the other workers can back up; 0 means no limit. */
+  void setMaxResidentBytes(long sizeBytes);
+
   /** Returns what the tasks are waiting for and retry by themselves. */
   List<WaitCondition> getWaitConditions(boolean isCatchingUp);
 

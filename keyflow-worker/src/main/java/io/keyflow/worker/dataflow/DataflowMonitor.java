@@ -164,7 +164,8 @@ final class DataflowMonitor {
     if (epoch != null) {
       sample
           .getColdStateBuilder()
-          .setResidentLimitBytes(epoch.offloadPolicy().getReportedLimitBytes());
+          .setResidentLimitBytes(epoch.offloadPolicy().getReportedLimitBytes())
+          .setStateMemoryBytes(epoch.offloadPolicy().getReportedStateMemoryBytes());
     }
     return sample
         .setInputLagMillis(computeLagMillis(tasks.stages().stream().limit(1).toList()))

@@ -390,6 +390,11 @@ public final class TaskGraph implements Dataflow {
   }
 
   @Override
+  public void setMaxResidentBytes(long sizeBytes) {
+    memoryQuota.getBackupMemory().setMaxResidentBytes(sizeBytes);
+  }
+
+  @Override
   public List<WaitCondition> getWaitConditions(boolean isCatchingUp) {
     List<WaitCondition> conditions =
         new ArrayList<>(monitor.getWaitConditions(current, epoch, isCatchingUp));

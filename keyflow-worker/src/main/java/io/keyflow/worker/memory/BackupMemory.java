@@ -24,6 +24,7 @@ public final class BackupMemory {
   private volatile @Nullable MemoryQuota runningQuota;
   private volatile long backupBytes;
   private volatile long droppedBackupBytes;
+  private volatile long maxResidentBytes = Long.MAX_VALUE;
 
   BackupMemory(WorkerMemory memory) {
     this.memory = memory;
@@ -71,6 +72,15 @@ public final class BackupMemory {
   /** Names the limit that an operator would have to raise. */
   public String getLimitOrigin() {
     return memory.getLimits().origin();
+  }
+
+  /** Records how much of this worker's state the other workers can back up; 0 means all. */
+  public void setMaxResidentBytes(long sizeBytes) {
+    maxResidentBytes = sizeBytes == 0 ? Long.MAX_VALUE : sizeBytes;
+  }
+
+  long getMaxResidentBytes() {
+    return maxResidentBytes;
   }
 
   long getBackupBytes() {

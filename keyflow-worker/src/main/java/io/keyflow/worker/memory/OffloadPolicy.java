@@ -14,7 +14,8 @@ import java.util.concurrent.CopyOnWriteArrayList;
  * and when the input waits for that. Thread-safe.
  *
  * <p>A backup has the same stubs as its owner, so only owners can free memory. Each therefore
- * limits its own state to its share of {@code worker.state-memory}.
+ * limits its own state to its share of {@code worker.state-memory}, and by default also to what the
+ * other workers can back up.
  */
 public final class OffloadPolicy {
   /** Of the allocatable memory. The rest is for undo logs, snapshots and unreclaimed space. */
@@ -123,9 +124,10 @@ public final class OffloadPolicy {
    * Returns {@code worker.state-memory} or its default, which is {@code Long.MAX_VALUE} at most.
    */
   private long getStateMemoryBytes() {
-    if (settings.stateMemoryBytes() > 0) {
-      return settings.stateMemoryBytes();
-    }
+    return settings.stateMemoryBytes() > 0 ? settings.stateMemoryBytes() : computeDefaultBytes();
+  }
+
+  private long computeDefaultBytes() {
     MemoryLimits limits = memory.getLimits();
     double capacityFactor =
         settings.hasConfiguredCapacity() && copyCount > 1
@@ -149,13 +151,19 @@ public final class OffloadPolicy {
     return settings.stateMemoryBytes() > 0
         ? limitBytes
         : Math.min(
-            limitBytes,
+            Math.min(limitBytes, backups.getMaxResidentBytes()),
             (long) (memory.getLimits().stateCapacityBytes() * MAX_CAPACITY_SHARE * survivingShare));
   }
 
   /** Returns that limit as the control protocol states it, with 0 for no limit. */
   public long getReportedLimitBytes() {
     return getStateMemoryBytes() == Long.MAX_VALUE ? 0 : getLimitBytes();
+  }
+
+  /** Returns the memory for state and backups on which the leader may count, with 0 for no limit. */
+  public long getReportedStateMemoryBytes() {
+    long sizeBytes = computeDefaultBytes();
+    return sizeBytes == Long.MAX_VALUE ? 0 : Math.min(sizeBytes, getStateMemoryBytes());
   }
 
   /** Returns whether the state has reached the size from which the tasks offload. */

@@ -369,4 +369,7 @@ final class FakeDataflow implements Dataflow, JobStages {
 
   @Override
   public void setQueueLimit(long limitBytes) {}
+
+  @Override
+  public void setMaxResidentBytes(long sizeBytes) {}
 }

@@ -60,13 +60,13 @@ class OffloadPolicyTest {
 
   /** The leader places a backup only within 62% of its holder's memory. */
   @Test
-  @ExpectedFailure(bug = "cold-keys-without-backup", message = "the holder's state and backup")
   void keepsNoMoreKeysHotThanASmallerHolderCanBackUp() {
     var settings = new OffloadSettings(0, 1, false);
     var holderQuota = new MemoryQuota(new FixedMemory(500 * MIB), 1);
     var owner = new OffloadPolicy(settings, quota, createAssignment(4, 4));
     var holder = new OffloadPolicy(settings, holderQuota, createAssignment(4, 4));
 
+    quota.getBackupMemory().setMaxResidentBytes(holder.getReportedStateMemoryBytes() / 2);
     holderQuota.getBackupMemory().setBackupBytes(owner.getLimitBytes());
 
     assertThat(holder.getLimitBytes() + owner.getLimitBytes())

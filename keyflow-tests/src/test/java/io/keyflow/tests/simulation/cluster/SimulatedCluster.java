@@ -76,6 +76,8 @@ public final class SimulatedCluster implements AutoCloseable {
   private String assignmentCause = "";
 
   /** Starts all nodes. Nothing runs until {@code events} does. */
+  private final Map<Integer, Map<String, String>> settingsByWorker = new TreeMap<>();
+
   public SimulatedCluster(EventQueue events, ClusterSpec spec) {
     this.events = events;
     this.spec = spec;
@@ -338,6 +340,11 @@ public final class SimulatedCluster implements AutoCloseable {
   /** Returns the disk that all processes of the worker with this index use. */
   public SimulatedDisk getDisk(int workerIndex) {
     return disks.computeIfAbsent(workerIndex, _ -> new SimulatedDisk(events));
+  }
+
+  /** Returns the modifiable settings that only the next processes of this worker have. */
+  public Map<String, String> getWorkerSettings(int index) {
+    return settingsByWorker.computeIfAbsent(index, _ -> new TreeMap<>());
   }
 
   /**

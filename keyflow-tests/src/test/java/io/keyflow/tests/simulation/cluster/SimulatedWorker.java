@@ -2,6 +2,7 @@ package io.keyflow.tests.simulation.cluster;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import java.util.HashMap;
 import io.keyflow.api.JobBuilder;
 import io.keyflow.api.connector.Source;
 import io.keyflow.api.graph.JobGraph;
@@ -96,8 +97,10 @@ public final class SimulatedWorker {
     taskHang = new FaultPeriod(events);
     queryHang = new FaultPeriod(events);
     userCodeFailure = new FaultPeriod(events);
+    Map<String, String> ownSettings = new HashMap<>(cluster.getWorkerSettings(index));
+    ownSettings.put("worker.machine", "machine-" + getMachineIndex());
     ClusterSpec.Sections sections =
-        cluster.getSpec().bindSections(Map.of("worker.machine", "machine-" + getMachineIndex()));
+        cluster.getSpec().bindSections(ownSettings);
     NodeConfig node =
         Settings.bind(
             NodeConfig.class,
