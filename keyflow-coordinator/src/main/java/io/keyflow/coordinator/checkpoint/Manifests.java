@@ -190,6 +190,7 @@ final class Manifests {
                 .setAttempt(manifest.getAttempt())
                 .setManifestName(manifestName)
                 .setSegmentGeneration(manifest.getSegmentGeneration())
+                .setHasSegments(manifest.hasSegments())
                 .setTriggerTimeMillis(manifest.getTriggerTimeMillis())
                 .setDurationMillis(durationMillis)
                 .setSizeBytes(ownObjects.stream().mapToLong(CheckpointObject::getSizeBytes).sum())

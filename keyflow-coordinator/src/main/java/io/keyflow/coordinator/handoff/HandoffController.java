@@ -36,7 +36,8 @@ import org.jspecify.annotations.Nullable;
  * Drives the handoff in the log. Each transition is one log entry:
  *
  * <pre>
- * NONE      → PREPARING  a move is needed. Future owners and backups are seeded, and all connect
+ * NONE      → PREPARING  a move is needed. Future owners and backups are seeded, they
+ *                        download their segments, and all connect
  * PREPARING → NONE       a worker fails, makes no progress or cannot read its splits (H5)
  * PREPARING → COMMITTED  all are prepared. The entry allocates the barrier's checkpoint ID (H1)
  * COMMITTED → SWITCHED   all have passed the barrier. The target becomes the assignment
@@ -176,7 +177,8 @@ public final class HandoffController implements LeaderComponent {
         handoff.getPhase() == Handoff.Phase.PHASE_PREPARING
             ? backups.countCopiesMissingForHandoff()
             : 0;
-    if (participants.recordProgress(missingCopyCount)
+    if (participants.recordProgress(
+            missingCopyCount, missingCopyCount > 0 ? backups.getDownloads().getProgressCount() : 0)
         && failureCount < MAX_PROGRESSING_FAILURE_COUNT) {
       progressCount++;
     }

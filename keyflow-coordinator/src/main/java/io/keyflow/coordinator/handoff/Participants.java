@@ -80,13 +80,18 @@ final class Participants {
     return epoch;
   }
 
-  /** Call it in every step. Returns whether there is progress since the previous call. */
-  boolean recordProgress(int missingCopyCount) {
+  /**
+   * Call it in every step. Returns whether there is progress since the previous call.
+   *
+   * @param downloadProgressCount changes while segments are downloaded that the handoff may need
+   */
+  boolean recordProgress(int missingCopyCount, long downloadProgressCount) {
     long sum =
-        workers.stream()
-            .map(this::getStatus)
-            .mapToLong(status -> status.getStepValue() + status.getCopiedCount())
-            .sum();
+        downloadProgressCount
+            + workers.stream()
+                .map(this::getStatus)
+                .mapToLong(status -> status.getStepValue() + status.getCopiedCount())
+                .sum();
     if (sum != progressSum || missingCopyCount < minMissingCopyCount) {
       minMissingCopyCount = Math.min(minMissingCopyCount, missingCopyCount);
       progressSum = sum;

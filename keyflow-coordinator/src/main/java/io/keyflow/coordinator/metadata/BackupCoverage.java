@@ -13,6 +13,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.UnaryOperator;
 
 /**
  * On how many machines besides its owner's the replicated checkpoint lists a backup of each key
@@ -25,6 +26,11 @@ public final class BackupCoverage {
   private final int machineCount;
 
   public BackupCoverage(ClusterMetadata metadata) {
+    this(metadata, UnaryOperator.identity());
+  }
+
+  /** Counts only what {@code filter} leaves of each owner's backups. */
+  public BackupCoverage(ClusterMetadata metadata, UnaryOperator<List<Backup>> filter) {
     Map<Long, Integer> machineByMember = new HashMap<>();
     Map<String, Integer> machineIndexes = new HashMap<>();
     for (WorkerAssignment share : metadata.getAttempt().getAssignment().getWorkersList()) {
@@ -47,7 +53,13 @@ public final class BackupCoverage {
               : machineByMember.getOrDefault(holding.getIncarnation(), ownIndex));
     }
     int[] lastMachineByKeyGroup = new int[KeyGroups.COUNT];
-    holdings.forEach(holding -> addBackups(holding, machineByParticipant, lastMachineByKeyGroup));
+    for (Holding holding : holdings) {
+      addBackups(
+          holding.getIncarnation(),
+          filter.apply(holding.getBackupsList()),
+          machineByParticipant,
+          lastMachineByKeyGroup);
+    }
   }
 
   /** Returns how many of {@code backupCount} backups the job's machines allow, at least 1. */
@@ -76,12 +88,15 @@ public final class BackupCoverage {
   }
 
   private void addBackups(
-      Holding holding, Map<Long, Integer> machineByParticipant, int[] lastMachineByKeyGroup) {
-    int ownerMachine = machineByParticipant.getOrDefault(holding.getIncarnation(), 0);
+      long owner,
+      List<Backup> listed,
+      Map<Long, Integer> machineByParticipant,
+      int[] lastMachineByKeyGroup) {
+    int ownerMachine = machineByParticipant.getOrDefault(owner, 0);
     Set<Long> participants = machineByParticipant.keySet();
     List<Backup> backups =
-        holding.getBackupsList().stream()
-            .filter(backup -> backup.getHolderIncarnation() != holding.getIncarnation())
+        listed.stream()
+            .filter(backup -> backup.getHolderIncarnation() != owner)
             .filter(backup -> participants.contains(backup.getHolderIncarnation()))
             .sorted(
                 Comparator.comparingInt(

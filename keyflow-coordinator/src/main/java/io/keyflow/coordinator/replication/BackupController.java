@@ -63,6 +63,7 @@ public final class BackupController implements LeaderComponent {
   private final Membership membership;
   private final LoadMonitor load;
   private final HolderFailures failures;
+  private final SegmentDownloads downloads;
   private final BackupPlanSender sender;
   private Plan plan;
   private @Nullable PlanInput placedInput;
@@ -82,7 +83,8 @@ public final class BackupController implements LeaderComponent {
     this.membership = membership;
     this.load = load;
     failures = new HolderFailures(context, membership);
-    sender = new BackupPlanSender(context, membership);
+    downloads = new SegmentDownloads(context, membership);
+    sender = new BackupPlanSender(context, membership, downloads);
     plan =
         new Plan(
             BackupPlacement.fromCheckpoint(context.getMetadata().getReplicatedCheckpoint()),
@@ -90,7 +92,11 @@ public final class BackupController implements LeaderComponent {
     owners = AssignmentUpdates.indexByIncarnation(context.getAssignment()).keySet();
   }
 
-  /** Returns whether a placed backup has recently been missing from the replicated checkpoint. */
+  public SegmentDownloads getDownloads() {
+    return downloads;
+  }
+
+  /** Returns whether a placed backup has recently lacked its seed or its segments. */
   public boolean isSeeding() {
     return !context.getLoop().hasElapsed(seedingStartNanos, SEEDING_TIMEOUT)
         && sender.countUnlistedCopies() > 0;
@@ -102,11 +108,11 @@ public final class BackupController implements LeaderComponent {
    */
   public int countCopiesMissingForHandoff() {
     if (!context.getConfig().checkpoint().backups()) {
-      return 0;
+      return downloads.countKeyGroupsMissingOnFutureOwners();
     }
     return sentInput != null
             && sentInput.handoffEpoch() == context.getMetadata().getHandoff().getEpoch()
-        ? sender.countUnlistedRequiredCopies()
+        ? sender.countUnlistedRequiredCopies() + downloads.countKeyGroupsMissingOnFutureOwners()
         : Integer.MAX_VALUE;
   }
 
@@ -124,6 +130,7 @@ public final class BackupController implements LeaderComponent {
     checkedMetadata = metadata;
     checkNanos = context.getNowNanos();
     sentInput = null;
+    downloads.updateHolders();
     long barrierId = metadata.getHandoff().getCheckpointId();
     if (barrierId > 0 && metadata.getReplicatedCheckpoint().getCheckpointId() <= barrierId) {
       return;

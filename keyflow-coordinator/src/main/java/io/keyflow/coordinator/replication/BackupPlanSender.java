@@ -25,7 +25,7 @@ import org.jspecify.annotations.Nullable;
  * checkpoint.
  *
  * <p>Invariant (M7): a holder stays in a plan until a completed checkpoint lists all that replace
- * it.
+ * it, and those have their segments. Until then they count as unlisted.
  *
  * <p>Thread ownership: the control thread.
  */
@@ -33,6 +33,7 @@ final class BackupPlanSender {
   /** What one worker's plan was computed from, and what it has been sent. */
   private static final class WorkerPlan {
     long placementVersion;
+    long downloadVersion;
     List<ReplicationAcknowledgement.Backup> listedBackups = List.of();
     List<BackupTarget> targets = List.of();
 
@@ -50,6 +51,7 @@ final class BackupPlanSender {
 
   private final LeaderContext context;
   private final Membership membership;
+  private final SegmentDownloads downloads;
   private final Map<WorkerSession, WorkerPlan> plans = new LinkedHashMap<>();
   private final Map<Long, List<ReplicationAcknowledgement.Backup>> listedByOwner = new HashMap<>();
   private BackupPlacement placement = BackupPlacement.NONE;
@@ -60,7 +62,8 @@ final class BackupPlanSender {
   private long listedCheckpointId = -1;
   private int unlistedCopyCount;
 
-  BackupPlanSender(LeaderContext context, Membership membership) {
+  BackupPlanSender(LeaderContext context, Membership membership, SegmentDownloads downloads) {
+    this.downloads = downloads;
     this.context = context;
     this.membership = membership;
   }
@@ -116,7 +119,9 @@ final class BackupPlanSender {
     List<ReplicationAcknowledgement.Backup> listed =
         listedByOwner.getOrDefault(worker.getIncarnation(), List.of());
     boolean isOutdated =
-        plan.placementVersion != placementVersion || !plan.listedBackups.equals(listed);
+        plan.placementVersion != placementVersion
+            || plan.downloadVersion != downloads.getVersion()
+            || !plan.listedBackups.equals(listed);
     if (!plan.isEarlierPlanKnown && worker.isConnected()) {
       adoptEarlierPlan(worker, plan, listed);
       isOutdated = true;
@@ -126,6 +131,7 @@ final class BackupPlanSender {
       isOutdated = true;
     }
     plan.placementVersion = placementVersion;
+    plan.downloadVersion = downloads.getVersion();
     plan.listedBackups = listed;
     if (isOutdated) {
       updatePlan(worker, plan);
@@ -163,14 +169,16 @@ final class BackupPlanSender {
 
   private void updatePlan(WorkerSession worker, WorkerPlan plan) {
     List<BackupTarget> targets = placement.getTargets(worker.getIncarnation());
+    List<ReplicationAcknowledgement.Backup> downloaded =
+        downloads.selectDownloaded(plan.listedBackups);
     // Decoding the sets of 1,000 workers would block the control thread for tens of milliseconds.
     if (plan.droppedBackups == null
         && !transition.addsBackups(worker.getIncarnation())
-        && targets.stream().allMatch(target -> isListed(target, plan.listedBackups))) {
+        && targets.stream().allMatch(target -> isListed(target, downloaded))) {
       plan.unlistedCopyCount = 0;
       plan.unlistedRequiredCopyCount = 0;
     } else {
-      targets = mergeTargets(worker, plan);
+      targets = mergeTargets(worker, plan, BackupSet.fromBackups(downloaded));
     }
     if (!targets.equals(plan.targets)) {
       recordDroppedBackups(plan, targets);
@@ -206,15 +214,18 @@ final class BackupPlanSender {
   /**
    * Adds the holders that are being replaced and those of the handoff, and counts what is missing.
    */
-  private List<BackupTarget> mergeTargets(WorkerSession worker, WorkerPlan plan) {
+  private List<BackupTarget> mergeTargets(
+      WorkerSession worker, WorkerPlan plan, BackupSet downloaded) {
     long owner = worker.getIncarnation();
     List<Long> failedHolders = worker.getStatistics().getFailedBackupHoldersList();
     BackupSet listed = BackupSet.fromBackups(plan.listedBackups);
+    BackupSet usable = downloaded;
     if (plan.droppedBackups != null) {
       listed = listed.subtract(plan.droppedBackups);
+      usable = usable.subtract(plan.droppedBackups);
     }
     BackupSet placed = BackupSet.fromTargets(placement.getTargets(owner));
-    BackupSet unlisted = placed.subtract(listed);
+    BackupSet unlisted = placed.subtract(usable);
     plan.unlistedCopyCount = unlisted.countCopies();
 
     BackupSet backups = new BackupSet();
@@ -234,7 +245,7 @@ final class BackupPlanSender {
     // A key group without a placed holder has found no room (L9).
     backups.retainKeyGroups(placed.collectKeyGroups());
     BackupSet required =
-        transition.computeRequiredBackups(owner, backups, unlisted).subtract(listed);
+        transition.computeRequiredBackups(owner, backups, unlisted).subtract(usable);
     required.removeHolders(failedHolders::contains);
     plan.unlistedRequiredCopyCount = required.countCopies();
 

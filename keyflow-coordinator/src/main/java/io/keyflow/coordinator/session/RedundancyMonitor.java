@@ -5,6 +5,7 @@ import io.keyflow.coordinator.leader.LeaderComponent;
 import io.keyflow.coordinator.leader.LeaderContext;
 import io.keyflow.coordinator.leader.StepPhase;
 import io.keyflow.coordinator.membership.Membership;
+import io.keyflow.coordinator.membership.WorkerSession;
 import io.keyflow.coordinator.metadata.BackupCoverage;
 import io.keyflow.coordinator.metadata.MetadataQueries;
 import io.keyflow.coordinator.metadata.ReplicaIndex;
@@ -54,6 +55,7 @@ final class RedundancyMonitor implements LeaderComponent {
   /** Returns whether the job has all the protection that it can get with its present workers. */
   boolean isRestartSafe() {
     return isOwnershipStable()
+        && backups.getDownloads().listDownloadingMembers().isEmpty()
         && (!context.getConfig().checkpoint().backups()
             || membership.getMembers().size() == 1
             || context.getLoop().hasElapsed(lastActivityNanos, SEEDING_START_TIMEOUT)
@@ -90,6 +92,12 @@ final class RedundancyMonitor implements LeaderComponent {
       gaps.add(
           "%d key groups have fewer backups than checkpoint.backup-count (%d)."
               .formatted(countKeyGroupsWithoutPossibleBackups(), getBackupCount()));
+    }
+    List<WorkerSession> downloading = backups.getDownloads().listDownloadingMembers();
+    if (!downloading.isEmpty()) {
+      gaps.add(
+          "Workers that are downloading cold keys from the store: %d, including %s."
+              .formatted(downloading.size(), downloading.getFirst().getName()));
     }
     if (metadata.hasHandoff()) {
       gaps.add("A handoff is in progress: %s.".formatted(metadata.getHandoff().getCause()));
@@ -141,6 +149,10 @@ final class RedundancyMonitor implements LeaderComponent {
         && coverage.collectPromotableKeyGroups().cardinality() > coverage.countKeyGroups(1)) {
       return " on another machine. If this lasts, add machines or memory";
     }
+    if (ReplicaIndex.isCurrent(context.getMetadata())
+        && coverage.countKeyGroups(1) == context.getConfig().keyGroupCount()) {
+      return " that has downloaded their cold keys";
+    }
     return membership.getMembers().size() == 1 ? ", because the job has only one worker" : "";
   }
 
@@ -152,7 +164,7 @@ final class RedundancyMonitor implements LeaderComponent {
   private int countKeyGroupsBelow(int backupCount) {
     return context.getConfig().keyGroupCount()
         - (ReplicaIndex.isCurrent(context.getMetadata())
-            ? context.getBackupCoverage().countKeyGroups(Math.max(1, backupCount))
+            ? backups.getDownloads().getCoverage().countKeyGroups(Math.max(1, backupCount))
             : 0);
   }
 

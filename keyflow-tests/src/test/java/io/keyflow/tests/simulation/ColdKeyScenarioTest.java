@@ -17,6 +17,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A cluster whose workers offload every key that they can (K10 to K13). */
 class ColdKeyScenarioTest extends SimulationScenario {
@@ -146,8 +147,78 @@ class ColdKeyScenarioTest extends SimulationScenario {
     assertNoRollback();
   }
 
+  /** M7: the previous owner's disk answers until the new owner's can. */
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void switchesOwnershipOnlyAfterTheNewOwnerHasItsSegments(boolean hasBackups) {
+    startColdCluster(2, Map.of("checkpoint.backups", Boolean.toString(hasBackups)));
+    driver.verifyFinalState();
+
+    cluster.getDisk(2).stallFor(Duration.ofSeconds(12));
+    cluster.startWorker(2);
+    driver.waitUntilServing(2);
+    cluster.getStore().getOutage().activateFor(Duration.ofSeconds(5));
+    events.runFor(Duration.ofMillis(100)); // The new owner has its release by then.
+
+    assertThat(countAnswers()).isEqualTo(cluster.getProducer().getKeys().size());
+    assertNoRollback();
+  }
+
+  /** M7, M8: an idle job saves no checkpoint that would make a holder apply its seeds. */
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void reportsProtectionOnlyAfterTheNewBackupsHaveTheirSegments(boolean isIdle) {
+    startColdCluster(3);
+    if (isIdle) {
+      driver.verifyFinalState();
+    }
+    cluster.getDisk(2).stallFor(Duration.ofSeconds(10));
+    new FaultInjector(cluster).loseMachine(0, PERMANENT);
+    driver.waitUntilServing(2);
+    runForSeconds(5);
+    assertThat(driver.getStatus().unprotectedKeyGroupCount()).isPositive();
+
+    driver.waitUntil(() -> "no gap", () -> driver.getStatus().redundancyGaps().isEmpty());
+    cluster.getStore().getOutage().activateFor(Duration.ofSeconds(8));
+    runForSeconds(1);
+    new FaultInjector(cluster).loseMachine(1, PERMANENT);
+    driver.waitUntilServing(3);
+
+    assertThat(countAnswers()).isEqualTo(cluster.getProducer().getKeys().size());
+  }
+
+  @Test
+  void movesKeyGroupsToAWorkerWhoseDiskIsFull() {
+    startColdCluster(2);
+
+    cluster.getDisk(2).getNoSpace().activateFor(PERMANENT);
+    cluster.startWorker(2);
+    driver.waitUntilServing(2);
+
+    driver.waitUntil(() -> "no gap", () -> driver.getStatus().redundancyGaps().isEmpty());
+    driver.verifyFinalState();
+  }
+
+  @Test
+  void limitsTheHotStateOfALargeWorkerToWhatASmallOneCanBackUp() {
+    startCluster(1, 1, Map.of("worker.state-capacity", "1000MiB"));
+
+    cluster.getWorkerSettings(1).put("worker.state-capacity", "10MiB");
+    cluster.startWorker(1);
+    driver.waitUntilServing(2);
+    runForSeconds(4);
+
+    assertThat(new SegmentChecker(cluster).sumMeter("state.limit.bytes"))
+        .isBetween(6L << 20, 7L << 20);
+  }
+
   private void startColdCluster(int workerCount) {
+    startColdCluster(workerCount, Map.of());
+  }
+
+  private void startColdCluster(int workerCount, Map<String, String> otherSettings) {
     var settings = new HashMap<>(ClusterSpec.COLD_KEYS);
+    settings.putAll(otherSettings);
     settings.put("checkpoint.interval", "2s");
     startCluster(workerCount, 1, settings);
     segments = new SegmentChecker(cluster);

@@ -139,7 +139,7 @@ public record RandomSimulation(long seed, int workerCount) {
       if (hasColdKeys() && seed % 8 == 0) {
         var segments = new SegmentChecker(cluster);
         segments.waitUntilMostKeysAreCold();
-        events.runFor(Duration.ofSeconds(30)); // A worker keeps its predecessor's files for 110 s.
+        events.runFor(Duration.ofSeconds(30)); // A worker keeps its predecessor's files for 80 s.
         segments.waitUntilGarbageIsBounded(3);
       }
       return new Coverage(

@@ -11,7 +11,6 @@ import io.keyflow.protocol.id.CheckpointId;
 import io.keyflow.runtime.transport.Connection;
 import io.keyflow.runtime.transport.ConnectionHandler;
 import io.keyflow.state.DetachedKeyGroup;
-import io.keyflow.state.cold.SegmentUsage;
 import io.keyflow.worker.memory.BackupMemory;
 import io.keyflow.worker.task.TaggedOutput;
 import java.io.IOException;
@@ -281,12 +280,9 @@ final class BackupHolder {
     memory.setDroppedBackupBytes(droppedBytesByOwner.values().stream().reduce(0L, Math::max));
   }
 
-  /** Returns the segments to which the copies refer. */
-  List<SegmentUsage> listSegments() {
-    List<SegmentUsage> segments = new ArrayList<>();
-    sessions.forEach(session -> session.getCopies().collectSegments(segments));
-    restored.collectSegments(segments);
-    return segments;
+  void collectCopies(List<KeyGroupCopies> result) {
+    sessions.forEach(session -> result.add(session.getCopies()));
+    restored.collectCopies(result);
   }
 
   private void measureBackups() {

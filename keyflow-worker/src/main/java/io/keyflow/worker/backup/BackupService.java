@@ -13,8 +13,8 @@ import io.keyflow.runtime.transport.Transport;
 import io.keyflow.state.CopyLoader;
 import io.keyflow.state.DetachedKeyGroup;
 import io.keyflow.state.cold.SegmentId;
-import io.keyflow.state.cold.SegmentUsage;
 import io.keyflow.worker.memory.BackupMemory;
+import io.keyflow.worker.segment.HeldSegments;
 import io.keyflow.worker.segment.SegmentService;
 import io.keyflow.worker.task.BackupFeed;
 import java.time.Duration;
@@ -61,6 +61,9 @@ public final class BackupService implements Backups {
 
   /** Confined to the transfer thread. */
   private long checkCount;
+
+  /** Confined to the transfer thread. */
+  private int reportedCopyCount;
 
   /** Listens for owners on {@code port}. */
   public BackupService(
@@ -265,9 +268,14 @@ public final class BackupService implements Backups {
 
   private void checkCopies(SegmentService segments) {
     holder.checkMemory();
-    if (++checkCount % CHECKS_PER_SEGMENT_REPORT == 0) {
-      List<SegmentUsage> held = holder.listSegments();
-      acceptor.collectHandoffSegments(held);
+    List<KeyGroupCopies> copies = new ArrayList<>();
+    holder.collectCopies(copies);
+    acceptor.collectHandoffCopies(copies);
+    int copyCount = copies.stream().mapToInt(KeyGroupCopies::countCopies).sum();
+    if (++checkCount % CHECKS_PER_SEGMENT_REPORT == 0 || copyCount != reportedCopyCount) {
+      reportedCopyCount = copyCount;
+      var held = new HeldSegments();
+      copies.forEach(part -> part.collectSegments(held));
       segments.setHeldSegments(held);
     }
   }

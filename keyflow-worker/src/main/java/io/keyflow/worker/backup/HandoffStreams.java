@@ -14,7 +14,6 @@ import io.keyflow.runtime.Scheduler;
 import io.keyflow.runtime.transport.Connection;
 import io.keyflow.runtime.transport.ConnectionHandler;
 import io.keyflow.state.CopyLoader;
-import io.keyflow.state.cold.SegmentUsage;
 import java.time.Duration;
 import java.util.BitSet;
 import java.util.HashSet;
@@ -126,8 +125,8 @@ public final class HandoffStreams {
     return epoch;
   }
 
-  void collectSegments(List<SegmentUsage> segments) {
-    incomingBySender.values().forEach(move -> move.collectSegments(segments));
+  void collectCopies(List<KeyGroupCopies> result) {
+    incomingBySender.values().forEach(move -> move.collectCopies(result));
   }
 
   void startMoves(long incarnation, List<Move> moves, List<CopyLoader> loaders) {

@@ -7,7 +7,6 @@ import io.keyflow.protocol.id.CheckpointId;
 import io.keyflow.runtime.transport.Connection;
 import io.keyflow.runtime.transport.ConnectionHandler;
 import io.keyflow.state.CopyLoader;
-import io.keyflow.state.cold.SegmentUsage;
 import java.io.IOException;
 import java.util.BitSet;
 import java.util.List;
@@ -91,8 +90,8 @@ final class IncomingMove {
     }
   }
 
-  void collectSegments(List<SegmentUsage> segments) {
-    copies.collectSegments(segments);
+  void collectCopies(List<KeyGroupCopies> result) {
+    result.add(copies);
   }
 
   void close() {

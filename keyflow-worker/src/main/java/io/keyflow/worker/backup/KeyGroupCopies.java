@@ -6,7 +6,7 @@ import io.keyflow.protocol.backup.BlocksHeader;
 import io.keyflow.routing.KeyGroups;
 import io.keyflow.state.CopyLoader;
 import io.keyflow.state.DetachedKeyGroup;
-import io.keyflow.state.cold.SegmentUsage;
+import io.keyflow.worker.segment.HeldSegments;
 import java.io.InputStream;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -133,11 +133,15 @@ final class KeyGroupCopies {
         .sum();
   }
 
-  void collectSegments(List<SegmentUsage> segments) {
+  void collectSegments(HeldSegments segments) {
+    var complete = new BitSet();
+    stages.forEach(stage -> complete.or(stage.keyGroups));
     for (Stage stage : stages) {
+      complete.and(stage.keyGroups);
       stage.keyGroups.stream()
-          .forEach(keyGroup -> segments.addAll(stage.getCopy(keyGroup).listSegments()));
+          .forEach(keyGroup -> segments.segments().addAll(stage.getCopy(keyGroup).listSegments()));
     }
+    segments.keyGroups().or(complete);
   }
 
   boolean containsAll(List<BitSet> keyGroups) {

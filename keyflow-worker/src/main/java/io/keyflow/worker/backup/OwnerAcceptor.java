@@ -3,7 +3,6 @@ package io.keyflow.worker.backup;
 import io.keyflow.protocol.backup.BackupRequest;
 import io.keyflow.runtime.transport.Connection;
 import io.keyflow.runtime.transport.ConnectionHandler;
-import io.keyflow.state.cold.SegmentUsage;
 import io.netty.buffer.ByteBuf;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -43,9 +42,9 @@ final class OwnerAcceptor {
   }
 
   /** Adds the segments of the key groups that this worker is about to own. */
-  void collectHandoffSegments(List<SegmentUsage> segments) {
+  void collectHandoffCopies(List<KeyGroupCopies> result) {
     if (handoff != null) {
-      handoff.collectSegments(segments);
+      handoff.collectCopies(result);
     }
   }
 

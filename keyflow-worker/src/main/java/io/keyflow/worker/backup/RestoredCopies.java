@@ -3,7 +3,6 @@ package io.keyflow.worker.backup;
 import static java.util.Objects.requireNonNull;
 
 import io.keyflow.protocol.id.CheckpointId;
-import io.keyflow.state.cold.SegmentUsage;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
@@ -86,9 +85,9 @@ final class RestoredCopies {
     }
   }
 
-  void collectSegments(List<SegmentUsage> segments) {
-    copies.collectSegments(segments);
-    sessions.forEach(session -> session.getCopies().collectSegments(segments));
+  void collectCopies(List<KeyGroupCopies> result) {
+    result.add(copies);
+    sessions.forEach(session -> result.add(session.getCopies()));
   }
 
   void returnCopies(PromotedCopies unused) {

@@ -160,7 +160,9 @@ public final class OffloadPolicy {
     return getStateMemoryBytes() == Long.MAX_VALUE ? 0 : getLimitBytes();
   }
 
-  /** Returns the memory for state and backups on which the leader may count, with 0 for no limit. */
+  /**
+   * Returns the memory for state and backups on which the leader may count, with 0 for no limit.
+   */
   public long getReportedStateMemoryBytes() {
     long sizeBytes = computeDefaultBytes();
     return sizeBytes == Long.MAX_VALUE ? 0 : Math.min(sizeBytes, getStateMemoryBytes());

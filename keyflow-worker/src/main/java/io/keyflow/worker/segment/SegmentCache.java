@@ -8,6 +8,7 @@ import io.keyflow.state.cold.SegmentId;
 import io.keyflow.state.cold.SegmentUsage;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -35,16 +36,22 @@ final class SegmentCache {
   private static final int MAX_UNUSED_TICKS_WHILE_FILLING = 3;
   private static final int TICKS_PER_LISTING = 60;
 
+  /** After this many ticks with failing writes, nothing waits for this worker's downloads. */
+  private static final int MAX_FAILING_TICKS = 10;
+
   /**
    * The state of the cache at its latest tick.
    *
    * @param downloadSeconds the expected time until nothing is missing, or -1 if there is no
    *     progress
+   * @param isDownloading whether segments are missing that the disk can take
    */
   record Status(
       DiskUsage usage,
       long downloadSeconds,
       long downloadedBytes,
+      long recoveredBytes,
+      boolean isDownloading,
       List<WaitCondition> conditions) {}
 
   private final Disk disk;
@@ -53,14 +60,17 @@ final class SegmentCache {
   private final SegmentDownloader downloader;
   private final AtomicBoolean isActive = new AtomicBoolean();
   private volatile List<SegmentUsage> ownedSegments = List.of();
-  private volatile List<SegmentUsage> heldSegments = List.of();
+  private volatile HeldSegments heldSegments = new HeldSegments();
+  private volatile BitSet downloadedKeyGroups = new BitSet();
   private volatile boolean hasState;
   private volatile boolean isRoomRequested;
   private volatile boolean isClosed;
-  private volatile Status status = new Status(DiskUsage.UNKNOWN, 0, 0, List.of());
+  private volatile Status status = new Status(DiskUsage.UNKNOWN, 0, 0, 0, false, List.of());
   private Disk.Space space = DiskUsage.UNKNOWN.space();
   private boolean isMeasuring;
   private long tickCount;
+  private long failingTickCount;
+  private boolean isDownloading;
   private double downloadedBytesPerTick;
 
   SegmentCache(Disk disk, Scheduler scheduler, SegmentFiles files, SegmentDownloader downloader) {
@@ -68,6 +78,7 @@ final class SegmentCache {
     this.scheduler = scheduler;
     this.files = files;
     this.downloader = downloader;
+    downloader.setCompletionListener(this::updateDownloads);
     scheduler.schedule(IDLE_START_DELAY, this::activate);
   }
 
@@ -87,11 +98,21 @@ final class SegmentCache {
     }
   }
 
-  void setHeldSegments(List<SegmentUsage> segments) {
-    heldSegments = segments;
-    if (!segments.isEmpty()) {
+  void setHeldSegments(HeldSegments held) {
+    boolean hasOtherKeyGroups = !held.keyGroups().equals(heldSegments.keyGroups());
+    heldSegments = held;
+    if (!held.segments().isEmpty()) {
       activate();
+      if (hasOtherKeyGroups) {
+        scheduler.execute(this::updateDownloads);
+      }
     }
+  }
+
+  /** Returns the held key groups that no longer wait for their first download. Do not change it. */
+  BitSet getDownloadedKeyGroups() {
+    HeldSegments held = heldSegments;
+    return held.segments().isEmpty() ? held.keyGroups() : downloadedKeyGroups;
   }
 
   /** Returns whether the disk has room for more cold keys. */
@@ -116,17 +137,14 @@ final class SegmentCache {
     }
     scheduler.schedule(TICK_INTERVAL, this::runTick);
     if (tickCount++ % TICKS_PER_LISTING == 0 || !files.isListed()) {
-      files.startListing();
+      files.startListing(this::updateDownloads);
     }
-    List<SegmentUsage> missing = findMissingSegments();
-    var usage =
-        new DiskUsage(
-            space, files.getUsedBytes(), missing.stream().mapToLong(SegmentUsage::sizeBytes).sum());
+    failingTickCount = files.getWriteFailure().isPresent() ? failingTickCount + 1 : 0;
+    DiskUsage usage = updateDownloads();
     if (hasState) {
       files.deleteUnusedFiles(
           usage.isFilling() ? MAX_UNUSED_TICKS_WHILE_FILLING : MAX_UNUSED_TICKS, !usage.isFull());
     }
-    downloader.setMissingSegments(selectFittingSegments(missing, usage.getAvailableBytes()));
     boolean usesDisk = isRoomRequested || usage.cachedBytes() + usage.missingBytes() > 0;
     if (usesDisk) {
       measureSpace();
@@ -134,10 +152,38 @@ final class SegmentCache {
     publishStatus(usesDisk ? usage : DiskUsage.UNKNOWN);
   }
 
+  /** Compares the files with the needed segments, and downloads those that are missing. */
+  private DiskUsage updateDownloads() {
+    HeldSegments held = heldSegments;
+    List<SegmentUsage> missing = findMissingSegments(held);
+    var usage =
+        new DiskUsage(
+            space, files.getUsedBytes(), missing.stream().mapToLong(SegmentUsage::sizeBytes).sum());
+    List<SegmentUsage> fitting = selectFittingSegments(missing, usage.getAvailableBytes());
+    downloader.setMissingSegments(files.isListed() && !isClosed ? fitting : List.of());
+    List<SegmentUsage> awaited = failingTickCount > MAX_FAILING_TICKS ? List.of() : fitting;
+    isDownloading = !awaited.isEmpty();
+    updateDownloadedKeyGroups(held.keyGroups(), awaited);
+    return usage;
+  }
+
+  /**
+   * A key group stays in the set, or a busy holder that often lacks one segment would block moves.
+   */
+  private void updateDownloadedKeyGroups(BitSet heldKeyGroups, List<SegmentUsage> awaited) {
+    var downloaded = (BitSet) heldKeyGroups.clone();
+    for (SegmentUsage segment : awaited) {
+      if (!downloadedKeyGroups.get(segment.keyGroup())) {
+        downloaded.clear(segment.keyGroup());
+      }
+    }
+    downloadedKeyGroups = downloaded;
+  }
+
   /** Returns those of owned key groups first. */
-  private List<SegmentUsage> findMissingSegments() {
+  private List<SegmentUsage> findMissingSegments(HeldSegments held) {
     Map<SegmentId, SegmentUsage> missing = new LinkedHashMap<>();
-    for (List<SegmentUsage> segments : List.of(ownedSegments, heldSegments)) {
+    for (List<SegmentUsage> segments : List.of(ownedSegments, held.segments())) {
       for (SegmentUsage segment : segments) {
         if (!files.useFile(segment.id(), segment.sizeBytes()) && segment.liveBytes() > 0) {
           missing.putIfAbsent(segment.id(), segment);
@@ -147,9 +193,10 @@ final class SegmentCache {
     return List.copyOf(missing.values());
   }
 
-  private List<SegmentUsage> selectFittingSegments(List<SegmentUsage> missing, long roomBytes) {
+  private static List<SegmentUsage> selectFittingSegments(
+      List<SegmentUsage> missing, long roomBytes) {
     List<SegmentUsage> selected = new ArrayList<>();
-    long remainingBytes = files.isListed() ? roomBytes : 0;
+    long remainingBytes = roomBytes;
     for (SegmentUsage segment : missing) {
       remainingBytes -= segment.sizeBytes();
       if (remainingBytes < 0) {
@@ -207,6 +254,8 @@ final class SegmentCache {
             usage,
             estimateDownloadSeconds(previous, usage, downloadedBytes),
             downloadedBytes,
+            downloader.getRecoveredBytes(),
+            isDownloading,
             List.copyOf(conditions));
   }
 

@@ -38,7 +38,7 @@ final class SegmentDownloader {
   /** Lets a download of a damaged object delay the others only briefly. */
   private static final long DAMAGED_OBJECT_RETRY_NANOS = 5_000_000_000L;
 
-  private record Download(SegmentId id, int sizeBytes, Runnable listener) {}
+  private record Download(SegmentId id, int sizeBytes, boolean isAnnounced, Runnable listener) {}
 
   /** {@code description} is empty until the failure has been repeated. */
   private record Damage(long retryNanos, String description) {}
@@ -53,8 +53,10 @@ final class SegmentDownloader {
   private final Queue<SegmentUsage> missing = new ArrayDeque<>();
   private final Set<SegmentId> running = new HashSet<>();
   private final Map<SegmentId, Damage> damagedObjects = new HashMap<>();
+  private Runnable completionListener = () -> {};
   private long downloadingBytes;
   private long downloadedBytes;
+  private long recoveredBytes;
   private long nextStartNanos;
   private int failureCount;
   private boolean isStartScheduled;
@@ -74,8 +76,18 @@ final class SegmentDownloader {
     nextStartNanos = clock.getElapsedNanos();
   }
 
+  /** {@code listener} runs when the last of the missing segments has been written. */
+  void setCompletionListener(Runnable listener) {
+    completionListener = listener;
+  }
+
   long getDownloadedBytes() {
     return downloadedBytes;
+  }
+
+  /** Returns the part of {@link #getDownloadedBytes} that no owner had announced. */
+  long getRecoveredBytes() {
+    return recoveredBytes;
   }
 
   /** Describes a needed segment that neither the disk nor the store has intact. */
@@ -103,7 +115,7 @@ final class SegmentDownloader {
     if (announced.size() >= MAX_ANNOUNCED_COUNT) {
       announced.remove().listener().run();
     }
-    announced.add(new Download(id, sizeBytes, listener));
+    announced.add(new Download(id, sizeBytes, true, listener));
     startDownloads();
   }
 
@@ -119,7 +131,7 @@ final class SegmentDownloader {
         return;
       } else {
         SegmentUsage segment = missing.remove();
-        startDownload(new Download(segment.id(), segment.sizeBytes(), () -> {}));
+        startDownload(new Download(segment.id(), segment.sizeBytes(), false, () -> {}));
       }
     }
   }
@@ -176,11 +188,15 @@ final class SegmentDownloader {
     running.remove(download.id());
     downloadingBytes -= download.sizeBytes();
     downloadedBytes += isWritten ? download.sizeBytes() : 0;
+    recoveredBytes += isWritten && !download.isAnnounced() ? download.sizeBytes() : 0;
     failureCount = isWritten ? 0 : failureCount + 1;
     nextStartNanos =
         Math.max(
             nextStartNanos, clock.getElapsedNanos() + BACKOFF.getDelay(failureCount).toNanos());
     download.listener().run();
     startDownloads();
+    if (isWritten && !download.isAnnounced() && missing.isEmpty() && running.isEmpty()) {
+      completionListener.run();
+    }
   }
 }

@@ -32,7 +32,7 @@ final class SegmentFiles {
   private static final long MAX_QUEUED_WRITE_BYTES = 32 << 20;
 
   /** A restarted worker is seeded with its backups only after it serves. */
-  private static final int EXTRA_TICKS_FOR_FOUND_FILE = 90;
+  private static final int EXTRA_TICKS_FOR_FOUND_FILE = 60;
 
   private static final class File {
     final long sizeBytes;
@@ -170,8 +170,11 @@ final class SegmentFiles {
         _ -> unused.forEach(this::finishChange));
   }
 
-  /** Finds the files of earlier processes, and those that the disk has lost or truncated. */
-  void startListing() {
+  /**
+   * Finds the files of earlier processes, and those that the disk has lost or truncated. {@code
+   * listener} runs after a success.
+   */
+  void startListing(Runnable listener) {
     if (!isListing) {
       isListing = true;
       callDisk(
@@ -179,6 +182,7 @@ final class SegmentFiles {
           sizes -> {
             applyListing(sizes);
             finishListing();
+            listener.run();
           },
           _ -> finishListing());
     }

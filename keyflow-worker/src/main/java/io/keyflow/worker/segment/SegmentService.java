@@ -3,6 +3,7 @@ package io.keyflow.worker.segment;
 import io.keyflow.api.connector.CheckpointStore;
 import io.keyflow.checkpoint.OwnerRecords;
 import io.keyflow.checkpoint.SegmentDirectory;
+import io.keyflow.protocol.assignment.KeyGroupSets;
 import io.keyflow.protocol.control.SegmentCacheStatistics;
 import io.keyflow.protocol.control.WaitCondition;
 import io.keyflow.runtime.Backoff;
@@ -107,7 +108,7 @@ public final class SegmentService implements SegmentStore {
   }
 
   /** Like {@link #setOwnedSegments}, for the copies that this worker holds. */
-  public void setHeldSegments(List<SegmentUsage> segments) {
+  public void setHeldSegments(HeldSegments segments) {
     cache.setHeldSegments(segments);
   }
 
@@ -130,6 +131,9 @@ public final class SegmentService implements SegmentStore {
     return SegmentCacheStatistics.newBuilder()
         .setCachedBytes(status.usage().cachedBytes())
         .setMissingBytes(status.usage().missingBytes())
+        .setDownloading(status.isDownloading())
+        .setDownloadedKeyGroups(KeyGroupSets.encode(cache.getDownloadedKeyGroups()))
+        .setRecoveredBytes(status.recoveredBytes())
         .setDownloadSeconds(status.usage().missingBytes() == 0 ? 0 : status.downloadSeconds())
         .build();
   }

@@ -21,6 +21,7 @@ import io.keyflow.testsupport.runtime.SimulatedProcess;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -168,7 +169,7 @@ class SegmentServiceTest {
     List<SegmentUsage> segments = Stream.generate(this::writeSegment).limit(30).toList();
     disk.loseFiles(1);
     store.getOutage().activateFor(Duration.ofSeconds(100));
-    service.setHeldSegments(segments);
+    service.setHeldSegments(new HeldSegments(new BitSet(), segments));
 
     runSeconds(70);
     assertThat(service.getStatistics().getMissingBytes())

@@ -2,7 +2,6 @@ package io.keyflow.tests.simulation.cluster;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import java.util.HashMap;
 import io.keyflow.api.JobBuilder;
 import io.keyflow.api.connector.Source;
 import io.keyflow.api.graph.JobGraph;
@@ -39,6 +38,7 @@ import java.io.IOException;
 import java.io.OutputStream;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -99,8 +99,7 @@ public final class SimulatedWorker {
     userCodeFailure = new FaultPeriod(events);
     Map<String, String> ownSettings = new HashMap<>(cluster.getWorkerSettings(index));
     ownSettings.put("worker.machine", "machine-" + getMachineIndex());
-    ClusterSpec.Sections sections =
-        cluster.getSpec().bindSections(ownSettings);
+    ClusterSpec.Sections sections = cluster.getSpec().bindSections(ownSettings);
     NodeConfig node =
         Settings.bind(
             NodeConfig.class,
