@@ -1,5 +1,6 @@
 package io.keyflow.cli;
 
+import io.keyflow.cli.admin.HistoryCommand;
 import static java.util.Objects.requireNonNull;
 
 import io.keyflow.cli.admin.CheckpointsCommand;
@@ -54,6 +55,7 @@ import picocli.CommandLine.ScopeType;
       GetCommand.class,
       ProduceCommand.class,
       StatusCommand.class,
+      HistoryCommand.class,
       CheckpointsCommand.class,
       DrainCommand.class,
       CoordinatorsCommand.class,

@@ -1,5 +1,6 @@
 package io.keyflow.coordinator;
 
+import io.keyflow.coordinator.status.ClusterHistory;
 import io.keyflow.api.connector.AccessProbe;
 import io.keyflow.coordinator.config.CoordinatorConfig;
 import io.keyflow.coordinator.config.LoadedJobs;
@@ -255,6 +256,16 @@ public final class Coordinator implements CoordinatorOperations, LeadershipListe
     return callLeader(leader -> leader.getHeldEvents().submitRequest(request));
   }
 
+  /** Returns the load and the incidents between two times of the wall clock. */
+  public CompletableFuture<ClusterHistory> getHistory(long sinceMillis, long untilMillis) {
+    return callLeader(leader -> CompletableFuture.completedFuture(leader.getHistory()))
+        .thenApplyAsync(
+            stored ->
+                ClusterHistory.selectRange(
+                    stored, environment.getClock().getWallMillis(), sinceMillis, untilMillis),
+            environment.getBlockingExecutor());
+  }
+
   public JobFollower getJobFollower() {
     return jobFollower;
   }
@@ -331,7 +342,7 @@ public final class Coordinator implements CoordinatorOperations, LeadershipListe
     context.setMetadata(getMetadata());
     LeaderSession started =
         new LeaderSession(
-            context, group, reachability, serviceFactory.createService(this, context.getLoop()));
+            context, group, reachability, serviceFactory.createService(this, context.getLoop()), stateMachine::getHistory);
     session = started;
     server.setListener(started);
     context

@@ -1,5 +1,6 @@
 package io.keyflow.coordinator;
 
+import io.keyflow.coordinator.admin.HistoryApi;
 import io.keyflow.api.connector.AccessProbe;
 import io.keyflow.api.connector.CheckpointStore;
 import io.keyflow.checkpoint.CheckpointReader;
@@ -172,6 +173,7 @@ public final class CoordinatorNode implements Closeable {
       var locator = new LeaderLocator(node.log);
       var leaderRoutes = new LeaderRoutes(locator, environment.getBlockingExecutor());
       node.adminRoutes.addAll(adminApi.createRoutes(leaderRoutes));
+      node.adminRoutes.add(new HistoryApi(coordinator).createRoute(leaderRoutes));
       node.adminRoutes.addAll(new MembershipApi(coordinator).createRoutes(leaderRoutes));
       node.adminRoutes.addAll(
           new DeploymentApi(coordinator, uploads, environment.getBlockingExecutor())

@@ -10,7 +10,7 @@ import tools.jackson.databind.JsonNode;
 /** {@code keyflow status}. */
 @Command(
     name = "status",
-    description = "Shows the job, its workers, the last recovery and what the cluster waits for.")
+    description = "Shows the job, its workers, its bottleneck, the last recovery and what the cluster waits for.")
 public final class StatusCommand extends ReportCommand {
   @Override
   JsonNode fetchReport(AdminClient client) {
@@ -29,6 +29,7 @@ public final class StatusCommand extends ReportCommand {
                 List.of(status),
                 List.of(
                     "state",
+                    "health",
                     "leader",
                     "attempt",
                     "completed_checkpoint_id",
@@ -82,6 +83,7 @@ public final class StatusCommand extends ReportCommand {
       }
     }
     text.append(describeMissingSegments(status));
+    text.append(DiagnosisText.describeStatus(status));
     JsonNode balance = status.path("balance");
     if (balance.path("load_ratio").asDouble(0) > 0 || balance.path("size_ratio").asDouble(0) > 0) {
       text.append(

@@ -1,5 +1,7 @@
 package io.keyflow.coordinator.admin;
 
+import io.keyflow.coordinator.history.IncidentKind;
+import java.util.Optional;
 import io.keyflow.coordinator.operation.CoordinatorOperations;
 import io.keyflow.coordinator.status.CheckpointStatus;
 import io.keyflow.coordinator.status.ClusterStatus;
@@ -34,6 +36,7 @@ public final class ClusterMetrics {
   private final CoordinatorOperations coordinator;
   private final MeterRegistry registry;
   private final Clock clock;
+  private final OperatorMetrics operatorMetrics;
   private volatile @Nullable Sample latestSample;
 
   public ClusterMetrics(CoordinatorOperations coordinator, MeterRegistry registry, Clock clock) {
@@ -43,6 +46,9 @@ public final class ClusterMetrics {
     Gauge.builder("keyflow.coordinator.leader", () -> getCurrentSample() == null ? 0 : 1)
         .description("1 if this coordinator is the leader")
         .register(registry);
+    operatorMetrics =
+        new OperatorMetrics(
+            registry, () -> Optional.ofNullable(getCurrentSample()).map(Sample::status));
     registerStatusGauges();
     registerCheckpointGauges();
     registerReplicationGauges();
@@ -51,6 +57,7 @@ public final class ClusterMetrics {
 
   /** Requests a new sample, without blocking. */
   public void refreshSample() {
+    operatorMetrics.updateOperators();
     long requestNanos = clock.getElapsedNanos();
     var _ =
         coordinator
@@ -156,6 +163,25 @@ public final class ClusterMetrics {
   }
 
   private void registerConditionGauges() {
+    for (ClusterStatus.Health health : ClusterStatus.Health.values()) {
+      registerGauge(
+          "health",
+          "1 for the job's current health",
+          sample -> sample.status().health() == health ? 1 : 0,
+          "health",
+          health.name());
+    }
+    for (IncidentKind kind : IncidentKind.values()) {
+      registerGauge(
+          "incidents",
+          "Open incidents, apart from the wait reasons",
+          sample ->
+              sample.status().incidents().stream()
+                  .filter(incident -> incident.kind().equals(kind.name()))
+                  .count(),
+          "kind",
+          kind.name());
+    }
     registerGauge(
         "redundancy.gaps",
         "Reasons why the loss of one machine could need the store or end the quorum",

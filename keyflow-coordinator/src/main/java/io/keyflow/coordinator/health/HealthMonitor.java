@@ -114,6 +114,16 @@ public final class HealthMonitor implements LeaderComponent {
     return machines.isLate(worker.getMachine()) && membership.isMachineStarved(worker);
   }
 
+  /** Returns a member that has been found slow, or whose machine is short of CPU time. */
+  public Optional<WorkerSession> findSlowMember() {
+    return Stream.concat(
+            slownessFault.stream().flatMap(fault -> fault.workers().stream()),
+            membership.getMembers().stream()
+                .filter(member -> membership.isDegraded(member) || isOnStallingMachine(member)))
+        .filter(membership::isMember)
+        .findFirst();
+  }
+
   /** Keeps key groups from a worker that stands by. */
   public void quarantineWorker(WorkerSession worker, String cause) {
     recordUnhealthyEvent(worker, worker.getName() + " " + cause);

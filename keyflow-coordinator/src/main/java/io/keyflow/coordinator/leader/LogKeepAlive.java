@@ -7,17 +7,26 @@ import java.util.List;
 import java.util.stream.Stream;
 
 /**
- * Appends an empty command periodically. Ratis repairs a follower with an old disk only while the
+ * Appends a command periodically, which is empty or carries the history. Ratis repairs a follower with an old disk only while the
  * leader writes, and only a write reveals that the leader's disk has stalled.
  */
 public final class LogKeepAlive implements LeaderComponent {
   private static final Duration WRITE_INTERVAL = Duration.ofMillis(100);
 
+  /** Fills the commands with data that does not justify a write of its own. */
+  @FunctionalInterface
+  public interface Payload {
+    /** Sets the command's body if there is data, and returns what to run once it has committed. */
+    Runnable fillCommand(MetadataCommand.Builder command);
+  }
+
   private final LeaderContext context;
+  private final Payload payload;
   private final CommandWriter writer;
   private long nextWriteNanos;
 
-  public LogKeepAlive(LeaderContext context) {
+  public LogKeepAlive(LeaderContext context, Payload payload) {
+    this.payload = payload;
     this.context = context;
     this.writer = new CommandWriter(context);
   }
@@ -31,7 +40,8 @@ public final class LogKeepAlive implements LeaderComponent {
   public void advance() {
     if (writer.isIdle() && context.getLoop().hasReached(nextWriteNanos)) {
       nextWriteNanos = context.getNowNanos() + WRITE_INTERVAL.toNanos();
-      writer.proposeCommand(MetadataCommand.newBuilder());
+      MetadataCommand.Builder command = MetadataCommand.newBuilder();
+      writer.proposeCommand(command, payload.fillCommand(command));
     }
   }
 

@@ -260,6 +260,11 @@ public final class WorkerSession {
         || liveness.getState() != LivenessState.RESPONSIVE;
   }
 
+  /** Returns whether the worker has ended, or this coordinator has stopped waiting for it. */
+  public boolean hasFailed() {
+    return terminationEvidence.isPresent() || liveness.getState().isFailed();
+  }
+
   /** Returns whether the worker has restored the current attempt and has not failed in it. */
   public boolean isProcessing() {
     WorkerReport report = getAttemptReport();

@@ -1,5 +1,6 @@
 package io.keyflow.coordinator.metadata;
 
+import java.util.function.Function;
 import io.keyflow.protocol.assignment.KeyGroupSets;
 import io.keyflow.protocol.control.ReplicationAcknowledgement.Backup;
 import io.keyflow.protocol.control.WorkerAssignment;
@@ -26,11 +27,11 @@ public final class BackupCoverage {
   private final int machineCount;
 
   public BackupCoverage(ClusterMetadata metadata) {
-    this(metadata, UnaryOperator.identity());
+    this(metadata, Holding::getBackupsList);
   }
 
-  /** Counts only what {@code filter} leaves of each owner's backups. */
-  public BackupCoverage(ClusterMetadata metadata, UnaryOperator<List<Backup>> filter) {
+  /** Counts only the backups that {@code selector} returns for each owner. */
+  public BackupCoverage(ClusterMetadata metadata, Function<Holding, List<Backup>> selector) {
     Map<Long, Integer> machineByMember = new HashMap<>();
     Map<String, Integer> machineIndexes = new HashMap<>();
     for (WorkerAssignment share : metadata.getAttempt().getAssignment().getWorkersList()) {
@@ -56,7 +57,7 @@ public final class BackupCoverage {
     for (Holding holding : holdings) {
       addBackups(
           holding.getIncarnation(),
-          filter.apply(holding.getBackupsList()),
+          selector.apply(holding),
           machineByParticipant,
           lastMachineByKeyGroup);
     }

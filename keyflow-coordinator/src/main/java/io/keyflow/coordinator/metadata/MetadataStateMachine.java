@@ -1,5 +1,6 @@
 package io.keyflow.coordinator.metadata;
 
+import io.keyflow.protocol.history.StoredHistory;
 import io.keyflow.coordinator.log.ReplicatedStateMachine;
 import io.keyflow.protocol.coordinators.CoordinatorConfiguration;
 import io.keyflow.protocol.level.FeatureLevels;
@@ -19,6 +20,7 @@ import java.util.function.Consumer;
 public final class MetadataStateMachine implements ReplicatedStateMachine {
   private final List<Consumer<ClusterMetadata>> listeners = new CopyOnWriteArrayList<>();
   private volatile ClusterMetadata metadata;
+  private volatile StoredHistory history = StoredHistory.getDefaultInstance();
 
   public MetadataStateMachine() {
     this(ClusterMetadata.getDefaultInstance());
@@ -30,6 +32,11 @@ public final class MetadataStateMachine implements ReplicatedStateMachine {
 
   public ClusterMetadata getMetadata() {
     return metadata;
+  }
+
+  /** Returns the recent load and incidents. Listeners are not called for their changes. */
+  public StoredHistory getHistory() {
+    return history;
   }
 
   @Override
@@ -71,6 +78,9 @@ public final class MetadataStateMachine implements ReplicatedStateMachine {
     if (metadata.getTerm() != entryTerm) {
       publishMetadata(metadata.toBuilder().setTerm(entryTerm).build());
     }
+    if (parsed.hasRecordHistory()) {
+      history = HistoryTransitions.applyUpdate(history, parsed.getRecordHistory());
+    }
     Optional<ClusterMetadata> updated = MetadataTransitions.applyCommand(metadata, parsed);
     if (updated.isPresent()) {
       checkFeatureLevel(updated.get());
@@ -81,7 +91,11 @@ public final class MetadataStateMachine implements ReplicatedStateMachine {
   @Override
   public byte[] createSnapshot() {
     ClusterMetadata current = metadata;
-    return current.toBuilder()
+    ClusterMetadata.Builder snapshot = current.toBuilder();
+    if (history.getSequence() > 0) {
+      snapshot.setHistory(history);
+    }
+    return snapshot
         .setFormatVersion(FeatureLevels.getLevel(current).metadataFormat())
         .build()
         .toByteArray();
@@ -97,7 +111,8 @@ public final class MetadataStateMachine implements ReplicatedStateMachine {
       restored =
           restored.toBuilder().setLastUploadCheckpointId(restored.getLastCheckpointId()).build();
     }
-    publishMetadata(restored.toBuilder().clearFormatVersion().build());
+    history = restored.getHistory();
+    publishMetadata(restored.toBuilder().clearFormatVersion().clearHistory().build());
   }
 
   /** A lower level is no reason to stop, because a later entry can raise it. */

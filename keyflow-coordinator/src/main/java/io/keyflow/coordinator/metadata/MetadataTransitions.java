@@ -78,7 +78,7 @@ final class MetadataTransitions {
       case FINISH_HANDOFF -> handoffs.finishHandoff(command.getFinishHandoff());
       case COORDINATORS ->
           CoordinatorTransitions.setCoordinators(current, command.getCoordinators(), next);
-      case BODY_NOT_SET -> false;
+      case RECORD_HISTORY, BODY_NOT_SET -> false;
     };
   }
 

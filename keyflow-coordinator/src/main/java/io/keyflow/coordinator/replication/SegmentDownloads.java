@@ -1,5 +1,6 @@
 package io.keyflow.coordinator.replication;
 
+import java.util.Set;
 import io.keyflow.coordinator.leader.LeaderContext;
 import io.keyflow.coordinator.membership.Membership;
 import io.keyflow.coordinator.membership.WorkerSession;
@@ -51,9 +52,22 @@ public final class SegmentDownloads {
     if (coverage == null || !listed.equals(listedCoverage) || coverageVersion != version) {
       listedCoverage = listed;
       coverageVersion = version;
-      coverage = new BackupCoverage(context.getMetadata(), this::selectDownloaded);
+      coverage = new BackupCoverage(context.getMetadata(), holding -> selectDownloaded(holding.getBackupsList()));
     }
     return coverage;
+  }
+
+  /** Like {@link #getCoverage()}, without the backups of which the holder or the owner has failed. */
+  public BackupCoverage getCoverage(Set<Long> failedIncarnations) {
+    return failedIncarnations.isEmpty()
+        ? getCoverage()
+        : new BackupCoverage(
+            context.getMetadata(),
+            holding ->
+                selectDownloaded(holding.getBackupsList()).stream()
+                    .filter(_ -> !failedIncarnations.contains(holding.getIncarnation()))
+                    .filter(backup -> !failedIncarnations.contains(backup.getHolderIncarnation()))
+                    .toList());
   }
 
   /** Returns the members whose disk lacks segments that it can take. */

@@ -1,5 +1,9 @@
 package io.keyflow.coordinator.session;
 
+import io.keyflow.coordinator.history.HistoryRecorder;
+import io.keyflow.coordinator.diagnosis.LoadDiagnosis;
+import io.keyflow.protocol.history.StoredHistory;
+import java.util.function.Supplier;
 import io.keyflow.coordinator.attempt.AttemptController;
 import io.keyflow.coordinator.attempt.RecoveryTracker;
 import io.keyflow.coordinator.balance.LoadMonitor;
@@ -75,6 +79,7 @@ public final class LeaderSession implements ControlServer.Listener {
   private final Reconfiguration reconfiguration;
   private final FeatureLevelController featureLevels;
   private final StatusReporter statusReporter;
+  private final HistoryRecorder history;
   private final List<LeaderComponent> components = new ArrayList<>();
   private Set<WaitReason.Code> reportedWaitCodes = Set.of();
   private long lastWaitReportNanos;
@@ -84,7 +89,8 @@ public final class LeaderSession implements ControlServer.Listener {
       LeaderContext context,
       CoordinatorGroup group,
       CoordinatorReachability reachability,
-      LeaderService service) {
+      LeaderService service,
+      Supplier<StoredHistory> storedHistory) {
     this.context = context;
     this.service = service;
     storeOwnership = new StoreOwnership(context);
@@ -133,8 +139,11 @@ public final class LeaderSession implements ControlServer.Listener {
             attempts::isDrainBlocked,
             handoffs::getProgressCount,
             redundancy::isRestartSafe);
+    var diagnosis = new LoadDiagnosis(context, membership, health);
     statusReporter =
-        new StatusReporter(context, membership, redundancy, load, health, tracker, checkpoints);
+        new StatusReporter(context, membership, redundancy, load, health, tracker, checkpoints, diagnosis);
+    history =
+        new HistoryRecorder(context, membership, health, deployments, storedHistory, this::getStatus);
 
     components.addAll(
         List.of(
@@ -145,7 +154,7 @@ public final class LeaderSession implements ControlServer.Listener {
             new AssignmentSender(context, membership, previews, deployments::findPreparation),
             notifier,
             redundancy,
-            new LogKeepAlive(context),
+            new LogKeepAlive(context, history),
             new LocationRegistrar(context, membership),
             checkpoints.getLifecycle(),
             backups,
@@ -165,7 +174,7 @@ public final class LeaderSession implements ControlServer.Listener {
             featureLevels,
             new RejectionRateMonitor(context, membership),
             new ClusterBootstrap(context, discoveries)));
-    components.add(sources);
+    components.addAll(List.of(sources, diagnosis, history));
     components.sort(Comparator.comparing(LeaderComponent::getStepPhase));
     context.recordEvent(
         "leader_elected",
@@ -227,7 +236,11 @@ public final class LeaderSession implements ControlServer.Listener {
   }
 
   public ClusterStatus getStatus() {
-    return statusReporter.createStatus(getWaitReasons(), deployments.findOpenStatus());
+    return statusReporter.createStatus(getWaitReasons(), deployments.findOpenStatus(), history.listOpenIncidents());
+  }
+
+  public StoredHistory getHistory() {
+    return history.getHistory();
   }
 
   public List<CheckpointStatus> getCheckpoints() {

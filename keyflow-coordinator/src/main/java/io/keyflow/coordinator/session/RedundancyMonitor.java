@@ -1,5 +1,8 @@
 package io.keyflow.coordinator.session;
 
+import java.util.stream.Collectors;
+import java.util.Set;
+import io.keyflow.coordinator.membership.WorkerSession;
 import io.keyflow.coordinator.health.FollowerViews;
 import io.keyflow.coordinator.leader.LeaderComponent;
 import io.keyflow.coordinator.leader.LeaderContext;
@@ -144,6 +147,9 @@ final class RedundancyMonitor implements LeaderComponent {
     if (!context.getConfig().checkpoint().backups()) {
       return ", because checkpoint.backups is false or checkpoint.backup-count is 0";
     }
+    if (membership.getSuspects().stream().anyMatch(WorkerSession::hasFailed)) {
+      return ", because workers have failed";
+    }
     BackupCoverage coverage = context.getBackupCoverage();
     if (ReplicaIndex.isCurrent(context.getMetadata())
         && coverage.collectPromotableKeyGroups().cardinality() > coverage.countKeyGroups(1)) {
@@ -164,8 +170,18 @@ final class RedundancyMonitor implements LeaderComponent {
   private int countKeyGroupsBelow(int backupCount) {
     return context.getConfig().keyGroupCount()
         - (ReplicaIndex.isCurrent(context.getMetadata())
-            ? backups.getDownloads().getCoverage().countKeyGroups(Math.max(1, backupCount))
+            ? getLiveCoverage().countKeyGroups(Math.max(1, backupCount))
             : 0);
+  }
+
+  /** The log lists the copies on failed workers until another attempt can start. */
+  private BackupCoverage getLiveCoverage() {
+    Set<Long> failedIncarnations =
+        membership.getSuspects().stream()
+            .filter(WorkerSession::hasFailed)
+            .map(WorkerSession::getIncarnation)
+            .collect(Collectors.toSet());
+    return backups.getDownloads().getCoverage(failedIncarnations);
   }
 
   private int getBackupCount() {

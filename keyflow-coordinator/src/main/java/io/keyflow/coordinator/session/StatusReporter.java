@@ -1,5 +1,8 @@
 package io.keyflow.coordinator.session;
 
+import io.keyflow.coordinator.status.Incident;
+import io.keyflow.coordinator.history.IncidentKind;
+import io.keyflow.coordinator.diagnosis.LoadDiagnosis;
 import io.keyflow.coordinator.attempt.RecoveryTracker;
 import io.keyflow.coordinator.balance.LoadMonitor;
 import io.keyflow.coordinator.checkpoint.CheckpointController;
@@ -71,6 +74,7 @@ final class StatusReporter {
   private final HealthMonitor health;
   private final RecoveryTracker tracker;
   private final CheckpointController checkpoints;
+  private final LoadDiagnosis diagnosis;
 
   StatusReporter(
       LeaderContext context,
@@ -79,7 +83,9 @@ final class StatusReporter {
       LoadMonitor load,
       HealthMonitor health,
       RecoveryTracker tracker,
-      CheckpointController checkpoints) {
+      CheckpointController checkpoints,
+      LoadDiagnosis diagnosis) {
+    this.diagnosis = diagnosis;
     this.context = context;
     this.membership = membership;
     this.redundancy = redundancy;
@@ -89,7 +95,7 @@ final class StatusReporter {
     this.checkpoints = checkpoints;
   }
 
-  ClusterStatus createStatus(List<WaitReason> waitReasons, Optional<DeploymentStatus> deployment) {
+  ClusterStatus createStatus(List<WaitReason> waitReasons, Optional<DeploymentStatus> deployment, List<Incident> incidents) {
     ClusterMetadata metadata = context.getMetadata();
     boolean hasCheckpoint = metadata.getCheckpointsCount() > 0;
     CompletedCheckpoint latest =
@@ -100,8 +106,11 @@ final class StatusReporter {
     List<WorkerStatus> workers =
         membership.getWorkers().stream().map(this::createWorkerStatus).toList();
     List<CoordinatorStatus> coordinators = redundancy.listCoordinators();
+    ClusterStatus.State state = getClusterState(waitReasons);
+    LoadDiagnosis.Result diagnosed = diagnosis.diagnoseLoad();
     return new ClusterStatus(
-        getClusterState(waitReasons),
+        state,
+        getHealth(state, waitReasons, incidents),
         context.getConfig().name(),
         context.getTerm(),
         metadata.getClusterId(),
@@ -148,6 +157,11 @@ final class StatusReporter {
         membership.getNeedlessRollbackCount(),
         membership.getMachineLossTimeout().toMillis(),
         load.getStatus(),
+        diagnosed.operators(),
+        diagnosed.bottleneck(),
+        diagnosed.slowestWorker(),
+        diagnosed.hotKeys(),
+        incidents,
         waitReasons,
         redundancy.describeGaps(),
         coordinators,
@@ -225,6 +239,16 @@ final class StatusReporter {
     return isFirstStart ? ClusterStatus.State.STARTING : ClusterStatus.State.RECOVERING;
   }
 
+  private static ClusterStatus.Health getHealth(
+      ClusterStatus.State state, List<WaitReason> waitReasons, List<Incident> incidents) {
+    if (state != ClusterStatus.State.RUNNING) {
+      return ClusterStatus.Health.UNAVAILABLE;
+    }
+    return waitReasons.isEmpty() && incidents.stream().noneMatch(IncidentKind::isImpairment)
+        ? ClusterStatus.Health.HEALTHY
+        : ClusterStatus.Health.DEGRADED;
+  }
+
   private static boolean holdsLease(WorkerSession member) {
     return !member.isSuspected() && member.getAttemptReport().getLeaseHeld();
   }
@@ -262,6 +286,7 @@ final class StatusReporter {
         worker.hasCurrentStatistics() && worker.hasCompleteStatistics(),
         load.getLoad(worker),
         rates.recordsPerSecond(),
+        rates.sourceRecordsPerSecond(),
         rates.queriesPerSecond(),
         rates.nanosPerRecord(),
         statistics.getStateBytes(),
@@ -278,7 +303,7 @@ final class StatusReporter {
             .filter(_ -> worker.hasCurrentStatistics())
             .map(
                 key ->
-                    new WorkerStatus.HotKey(key.getStage(), key.getKey(), key.getRecordFraction()))
+                    new WorkerStatus.HotKey(key.getStage(), key.getKey(), key.getTruncated(), key.getRecordFraction(), key.getRecordsPerSecond()))
             .toList());
   }
 

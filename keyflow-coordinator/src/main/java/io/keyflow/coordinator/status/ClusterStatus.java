@@ -20,9 +20,13 @@ import org.jspecify.annotations.Nullable;
  * @param sourceLagOutdated a worker or a source is silent, so {@code sourceLagRecords} lacks the
  *     input since
  * @param lagMs an upper bound on the age of the input that the job has not processed
- * @param recordsPerSecond like {@code queriesPerSecond}, of the workers with a current sample
+ * @param recordsPerSecond read from the sources; like {@code queriesPerSecond}, by the workers with
+ *     a current sample
  * @param needlessRollbackCount this leader's attempts whose evicted workers all returned
  * @param machineLossTimeoutMs the longest silence that a member's machine needs to count as lost
+ * @param operators the job's graph in topological order; empty until the leader has loaded the job
+ * @param slowestWorker null unless one is clearly slower than the others, or short of CPU time
+ * @param incidents the open ones, newest first
  * @param waitReasons everything that currently prevents serving, checkpoints, output or a planned
  *     move
  * @param redundancyGaps why the loss of one machine could need the store or end the quorum
@@ -30,6 +34,7 @@ import org.jspecify.annotations.Nullable;
  */
 public record ClusterStatus(
     State state,
+    Health health,
     String leader,
     long term,
     String clusterId,
@@ -64,6 +69,11 @@ public record ClusterStatus(
     long needlessRollbackCount,
     long machineLossTimeoutMs,
     BalanceStatus balance,
+    List<OperatorStatus> operators,
+    @Nullable Bottleneck bottleneck,
+    @Nullable String slowestWorker,
+    List<HotKeyStatus> hotKeys,
+    List<Incident> incidents,
     List<WaitReason> waitReasons,
     List<String> redundancyGaps,
     List<CoordinatorStatus> coordinators,
@@ -83,6 +93,15 @@ public record ClusterStatus(
 
   /** {@code phase} is PREPARING, COMMITTED or SWITCHED. */
   public record HandoffSummary(long epoch, String phase, String cause) {}
+
+  /** Whether the job needs attention. */
+  public enum Health {
+    HEALTHY,
+    /** The job is running, with a wait reason or an open incident that is not a planned change. */
+    DEGRADED,
+    /** The state is not {@link State#RUNNING}. */
+    UNAVAILABLE
+  }
 
   /** Whether the job serves queries. */
   public enum State {

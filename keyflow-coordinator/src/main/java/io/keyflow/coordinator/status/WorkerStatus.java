@@ -15,6 +15,8 @@ import java.util.List;
  * @param coldBytes the compressed size of those keys
  * @param missingSegmentBytes the segments of its key groups and backups that its disk lacks
  * @param segmentDownloadSeconds the expected time until it has them, or -1 without progress
+ * @param recordsPerSecond the events that all its stages process
+ * @param sourceRecordsPerSecond the records that it reads, its part of the cluster's rate
  * @param load the average that plans use: records read and processed per second, or 0
  */
 public record WorkerStatus(
@@ -32,6 +34,7 @@ public record WorkerStatus(
     boolean statisticsCurrent,
     double load,
     double recordsPerSecond,
+    double sourceRecordsPerSecond,
     double queriesPerSecond,
     double nanosPerRecord,
     long stateBytes,
@@ -62,6 +65,7 @@ public record WorkerStatus(
   /** Both bounds are inclusive. */
   public record KeyGroupRange(int first, int last) {}
 
-  /** A key and its estimated fraction of the worker's records. */
-  public record HotKey(String stage, String key, double recordFraction) {}
+  /** A key, or its prefix if {@code truncated}, and its estimated share of the worker's events. */
+  public record HotKey(
+      String stage, String key, boolean truncated, double recordFraction, double recordsPerSecond) {}
 }

@@ -107,7 +107,7 @@ class LogEntrySizeTest {
 
   private static List<WaitReason> listWaitReasons(LeaderContext context) {
     List<WaitReason> reasons = new ArrayList<>();
-    new LogKeepAlive(context).collectWaitReasons(reasons);
+    new LogKeepAlive(context, _ -> () -> {}).collectWaitReasons(reasons);
     return reasons;
   }
 }

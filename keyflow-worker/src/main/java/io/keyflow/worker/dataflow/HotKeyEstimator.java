@@ -1,17 +1,19 @@
 package io.keyflow.worker.dataflow;
 
-import static java.util.stream.Collectors.counting;
-import static java.util.stream.Collectors.groupingBy;
-
-import io.keyflow.protocol.control.HotKey;
-import io.keyflow.worker.task.keyed.KeyedTask;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Comparator;
+import java.util.Deque;
+import io.keyflow.worker.task.keyed.KeySample;
+import io.keyflow.worker.task.keyed.KeyedTask;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
+import io.keyflow.protocol.control.HotKey;
 
 /**
- * Finds the busiest keys of a worker in its tasks' key samples.
+ * Finds the busiest keys of a worker in its tasks' key samples. The lower a task's rate, the more
+ * intervals its estimate covers.
  *
  * <p>Thread ownership: the control thread.
  */
@@ -19,50 +21,93 @@ final class HotKeyEstimator {
   private static final int MAX_KEY_COUNT = 5;
   private static final int MIN_SAMPLE_COUNT = 5;
   private static final double MIN_RECORD_FRACTION = 0.01;
+  private static final int SUFFICIENT_SAMPLE_COUNT = 200;
+  private static final long MAX_WINDOW_NANOS = 15_000_000_000L;
 
-  private final List<KeyedTask<?>> tasks;
-  private final long[] previousRecordCounts;
+  private record Interval(long startNanos, long recordCount, List<KeySample> samples) {}
 
-  HotKeyEstimator(List<KeyedTask<?>> tasks) {
-    this.tasks = tasks;
-    this.previousRecordCounts = new long[tasks.size()];
+  private final List<TaskWindow> windows;
+  private long previousNanos;
+
+  HotKeyEstimator(List<KeyedTask<?>> tasks, long nowNanos) {
+    windows = tasks.stream().map(TaskWindow::new).toList();
+    previousNanos = nowNanos;
   }
 
-  /** Returns the busiest keys since the previous call, in descending order of their share. */
-  List<HotKey> estimateHotKeys() {
-    var recordCounts = new long[tasks.size()];
-    for (int index = 0; index < tasks.size(); index++) {
-      recordCounts[index] =
-          tasks.get(index).getStatistics().getRecordCount() - previousRecordCounts[index];
-      previousRecordCounts[index] += recordCounts[index];
+  /** Returns the busiest keys, in descending order of their rate. */
+  List<HotKey> estimateHotKeys(long nowNanos) {
+    List<HotKey.Builder> hotKeys = new ArrayList<>();
+    double totalRate = 0;
+    for (TaskWindow window : windows) {
+      window.addInterval(previousNanos, nowNanos);
+      totalRate += window.collectHotKeys(nowNanos, hotKeys);
     }
-    long totalRecordCount = Math.max(1, Arrays.stream(recordCounts).sum());
-    List<HotKey> hotKeys = new ArrayList<>();
-    for (int index = 0; index < tasks.size(); index++) {
-      addHotKeys(tasks.get(index), (double) recordCounts[index] / totalRecordCount, hotKeys);
+    previousNanos = nowNanos;
+    for (HotKey.Builder hotKey : hotKeys) {
+      hotKey.setRecordFraction((float) (hotKey.getRecordsPerSecond() / totalRate));
     }
     return hotKeys.stream()
-        .sorted(Comparator.comparingDouble(HotKey::getRecordFraction).reversed())
+        .filter(hotKey -> hotKey.getRecordFraction() >= MIN_RECORD_FRACTION)
+        .map(HotKey.Builder::build)
+        .sorted(Comparator.comparingDouble(HotKey::getRecordsPerSecond).reversed())
         .limit(MAX_KEY_COUNT)
         .toList();
   }
 
-  private static void addHotKeys(KeyedTask<?> task, double taskFraction, List<HotKey> hotKeys) {
-    List<String> samples = task.getStatistics().drainKeySamples();
-    String stageName = task.getDefinition().stage().name();
-    samples.stream()
-        .collect(groupingBy(key -> key, counting()))
-        .forEach(
-            (key, sampleCount) -> {
-              double fraction = taskFraction * sampleCount / samples.size();
-              if (sampleCount >= MIN_SAMPLE_COUNT && fraction >= MIN_RECORD_FRACTION) {
-                hotKeys.add(
-                    HotKey.newBuilder()
-                        .setStage(stageName)
-                        .setKey(key)
-                        .setRecordFraction((float) fraction)
-                        .build());
-              }
-            });
+  /** The recent samples of one key. */
+  private static final class KeyEstimate {
+    int sampleCount;
+    double recordCount;
+  }
+
+  /** The recent intervals of one task. */
+  private static final class TaskWindow {
+    private final KeyedTask<?> task;
+    private final Deque<Interval> intervals = new ArrayDeque<>();
+    private long totalRecordCount;
+    private int sampleCount;
+
+    TaskWindow(KeyedTask<?> task) {
+      this.task = task;
+    }
+
+    void addInterval(long startNanos, long endNanos) {
+      long recordCount = task.getStatistics().getRecordCount() - totalRecordCount;
+      totalRecordCount += recordCount;
+      intervals.add(new Interval(startNanos, recordCount, task.getStatistics().drainKeySamples()));
+      sampleCount += intervals.getLast().samples().size();
+      while (intervals.size() > 1
+          && (sampleCount - intervals.getFirst().samples().size() >= SUFFICIENT_SAMPLE_COUNT
+              || endNanos - intervals.getFirst().startNanos() > MAX_WINDOW_NANOS)) {
+        sampleCount -= intervals.removeFirst().samples().size();
+      }
+    }
+
+    /** Adds the keys that have enough samples, and returns the task's records per second. */
+    double collectHotKeys(long nowNanos, List<HotKey.Builder> hotKeys) {
+      double seconds = Math.max(1, nowNanos - intervals.getFirst().startNanos()) / 1e9;
+      Map<KeySample, KeyEstimate> estimates = new LinkedHashMap<>();
+      long recordCount = 0;
+      for (Interval interval : intervals) {
+        recordCount += interval.recordCount();
+        for (KeySample sample : interval.samples()) {
+          KeyEstimate estimate = estimates.computeIfAbsent(sample, _ -> new KeyEstimate());
+          estimate.sampleCount++;
+          estimate.recordCount += (double) interval.recordCount() / interval.samples().size();
+        }
+      }
+      estimates.forEach(
+          (sample, estimate) -> {
+            if (estimate.sampleCount >= MIN_SAMPLE_COUNT) {
+              hotKeys.add(
+                  HotKey.newBuilder()
+                      .setStage(task.getDefinition().stage().name())
+                      .setKey(sample.text())
+                      .setTruncated(sample.isTruncated())
+                      .setRecordsPerSecond((float) (estimate.recordCount / seconds)));
+            }
+          });
+      return recordCount / seconds;
+    }
   }
 }

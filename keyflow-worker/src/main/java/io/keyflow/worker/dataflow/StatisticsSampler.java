@@ -1,5 +1,6 @@
 package io.keyflow.worker.dataflow;
 
+import io.keyflow.protocol.control.OperatorStatistics;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import io.keyflow.protocol.control.WorkerStatistics;
@@ -28,6 +29,7 @@ final class StatisticsSampler {
   private final List<SourceTask<?>> sourceTasks;
   private final List<KeyedTask<?>> keyedTasks;
   private final HotKeyEstimator hotKeys;
+  private final List<OperatorSampler> operators;
   private final LoadSampler load;
   private final double[] undoTurnovers;
   private final BitSet tasksBlockedInWrite = new BitSet();
@@ -43,7 +45,9 @@ final class StatisticsSampler {
   StatisticsSampler(Tasks tasks) {
     sourceTasks = tasks.listSourceTasks();
     keyedTasks = tasks.listKeyedTasks();
-    hotKeys = new HotKeyEstimator(keyedTasks);
+    long nowNanos = sourceTasks.getFirst().getDefinition().clock().getElapsedNanos();
+    hotKeys = new HotKeyEstimator(keyedTasks, nowNanos);
+    operators = OperatorSampler.createSamplers(tasks, nowNanos);
     load = new LoadSampler(tasks);
     undoTurnovers = new double[keyedTasks.size()];
   }
@@ -80,6 +84,12 @@ final class StatisticsSampler {
     load.pollReport(attempt, nowNanos)
         .ifPresent(report -> sample.setLoad(report.toBuilder().setEpoch(epoch.value())));
     keyedTasks.forEach(task -> task.getStatistics().addColdState(sample.getColdStateBuilder()));
+    for (OperatorSampler operator : operators) {
+      OperatorStatistics statistics = operator.sampleTasks(nowNanos);
+      if (attempt != null && statistics.getTaskCount() > 0) {
+        sample.addOperators(statistics);
+      }
+    }
     return sample
         .setSampleTimeNanos(nowNanos)
         .setSourceRecordCount(countSourceRecords())
@@ -98,7 +108,7 @@ final class StatisticsSampler {
         .setUndoTurnoverPerSecond(sampleUndoTurnoverPerSecond(nowNanos))
         .setTaskStallMillis(NANOSECONDS.toMillis(stallNanos))
         .setWriteStallMillis(NANOSECONDS.toMillis(sampleWriteStallNanos(nowNanos)))
-        .addAllHotKeys(hotKeys.estimateHotKeys());
+        .addAllHotKeys(hotKeys.estimateHotKeys(nowNanos));
   }
 
   /** Returns the cores that records kept busy in the keyed tasks, between the last two samples. */

@@ -220,7 +220,7 @@ public final class TaskGraph implements Dataflow {
   @Override
   public List<String> drainKeySamples() {
     return tasks.listKeyedTasks().stream()
-        .flatMap(task -> task.getStatistics().drainKeySamples().stream())
+        .flatMap(task -> task.getStatistics().drainSampledKeys().stream())
         .toList();
   }
 

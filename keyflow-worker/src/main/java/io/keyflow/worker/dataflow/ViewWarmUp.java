@@ -41,7 +41,7 @@ final class ViewWarmUp {
             .map(
                 stage ->
                     stage.stream()
-                        .flatMap(task -> task.getStatistics().drainKeySamples().stream())
+                        .flatMap(task -> task.getStatistics().drainSampledKeys().stream())
                         .distinct()
                         .toList())
             .toList();

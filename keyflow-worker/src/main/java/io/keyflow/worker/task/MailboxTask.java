@@ -29,6 +29,7 @@ public abstract class MailboxTask implements Tasklet {
 
   private final Queue<Runnable> commands = new ConcurrentLinkedQueue<>();
   private final AtomicInteger abandonedThreadCount = new AtomicInteger();
+  private final TaskActivity activity = new TaskActivity();
   private @Nullable Function<Tasklet, Handle> threadStarter;
   private volatile @Nullable Handle handle;
   private volatile CallGuard callGuard = new CallGuard();
@@ -137,9 +138,15 @@ public abstract class MailboxTask implements Tasklet {
     return true;
   }
 
-  /** Counts the rest of this step in {@link #getStallNanos}. */
+  /** Counts the rest of this step in {@link #getStallNanos}, and as busy time. */
   public final void markBusy(long nowNanos) {
     busySinceNanos = nowNanos;
+    activity.setState(TaskActivity.State.BUSY, nowNanos);
+  }
+
+  /** Any thread may call this. */
+  public final TaskActivity getActivity() {
+    return activity;
   }
 
   /** Returns the guard for the calls of the task's present thread. */

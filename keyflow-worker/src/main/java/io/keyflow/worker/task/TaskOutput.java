@@ -42,6 +42,7 @@ public final class TaskOutput<T> {
   private final int[] batchPositions;
   private boolean hasProvisionalOutput;
   private int provisionalRejectionCount;
+  private long writtenRecordCount;
   private RecordMetadata metadata = new RecordMetadata();
 
   public TaskOutput(
@@ -127,6 +128,7 @@ public final class TaskOutput<T> {
     int stageIndex = ((KeyedEdge<?, ?>) edges.get(edgePosition)).stageIndex();
     ((KeyedEdgeWriter<IndexNode.Update>) requireNonNull(keyedWritersByStage.get(stageIndex)))
         .accept(update);
+    writtenRecordCount++;
   }
 
   public void rejectProvisionally(RejectedRecord record) {
@@ -213,6 +215,14 @@ public final class TaskOutput<T> {
       sinks[i].appendStagedRecords(staged.sinks[i]);
     }
     rejectedRecords.appendStagedRecords(staged.rejectedRecords);
+    writtenRecordCount += staged.takeWrittenRecordCount();
+  }
+
+  /** Returns the number of records written to stages and sinks since the previous call. */
+  public long takeWrittenRecordCount() {
+    long count = writtenRecordCount;
+    writtenRecordCount = 0;
+    return count;
   }
 
   /** Returns whether a record has gone to a sink, or has been rejected, since the last barrier. */
@@ -325,10 +335,21 @@ public final class TaskOutput<T> {
         new KeyedEdgeWriter<>(
             edge, () -> openBatches[index], () -> metadata, KeyGroups::getKeyGroup);
     keyedWritersByStage.put(edge.stageIndex(), writer);
-    return edge.transform().bind(writer);
+    return edge.transform()
+        .bind(
+            event -> {
+              writer.accept(event);
+              writtenRecordCount++;
+            });
   }
 
   private <R> Consumer<T> bindSinkEdge(SinkEdge<T, R> edge, SinkBuffer sink) {
-    return edge.transform().bind(new SinkEdgeWriter<>(edge.format(), sink::appendRecord));
+    var writer = new SinkEdgeWriter<>(edge.format(), sink::appendRecord);
+    return edge.transform()
+        .bind(
+            event -> {
+              writer.accept(event);
+              writtenRecordCount++;
+            });
   }
 }

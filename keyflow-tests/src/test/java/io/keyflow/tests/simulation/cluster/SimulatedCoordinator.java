@@ -1,5 +1,8 @@
 package io.keyflow.tests.simulation.cluster;
 
+import io.keyflow.coordinator.status.ClusterHistory;
+import java.util.concurrent.CompletableFuture;
+import io.keyflow.api.evolution.ConversionPlan.Member;
 import io.keyflow.api.JobBuilder;
 import io.keyflow.api.connector.Sink;
 import io.keyflow.api.connector.Source;
@@ -164,6 +167,10 @@ public final class SimulatedCoordinator {
 
   public CoordinatorOperations getOperations() {
     return coordinator;
+  }
+
+  public CompletableFuture<ClusterHistory> getHistory() {
+    return coordinator.getHistory(Long.MIN_VALUE, Long.MAX_VALUE);
   }
 
   Coordinator getCoordinator() {

@@ -1,5 +1,6 @@
 package io.keyflow.tests.simulation.cluster;
 
+import java.util.HashMap;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.keyflow.api.JobBuilder;
@@ -68,6 +69,7 @@ public final class SimulatedWorker {
   private final BackendReader probeReader;
   private final SimulatedQueryServer queryServer;
   private Duration recordCost = RECORD_COST;
+  private final Map<String, Duration> costsByOperator = new HashMap<>();
   private final List<FaultPeriod> defectHangs = new ArrayList<>();
   private int loadedJobCount;
   private int heapExhaustionCount;
@@ -190,6 +192,11 @@ public final class SimulatedWorker {
 
   public void setRecordCost(Duration recordCost) {
     this.recordCost = recordCost;
+  }
+
+  /** Sets the cost of a record in the one source or stage with this name. */
+  public void setRecordCost(String operatorName, Duration cost) {
+    costsByOperator.put(operatorName, cost);
   }
 
   /** Makes each client's read of an existing key occupy the query thread for {@code queryCost}. */
@@ -431,6 +438,7 @@ public final class SimulatedWorker {
                 event -> {
                   injectDefect(defect, Defect.SOURCE_FUNCTION_THROWS, Defect.SOURCE_FUNCTION_HANGS);
                   exhaustHeapIf(defect == Defect.SOURCE_FUNCTION_EXHAUSTS_HEAP);
+                  process.getClock().addTaskCost(costsByOperator.getOrDefault(CountingJob.SOURCE, Duration.ZERO));
                   cluster.getProducer().getSourceFaults().injectFaults(event);
                 },
                 (stage, event) -> {
@@ -477,7 +485,7 @@ public final class SimulatedWorker {
   }
 
   private void injectEventFaults(String stage, InputEvent event) {
-    process.getClock().addTaskCost(slowdown.isActive() ? SLOW_RECORD_COST : recordCost);
+    process.getClock().addTaskCost(slowdown.isActive() ? SLOW_RECORD_COST : costsByOperator.getOrDefault(stage, recordCost));
     if (cluster.getEvents().getNowNanos() < everyCallHangsUntilNanos) {
       taskHang.activateFor(
           Duration.ofNanos(everyCallHangsUntilNanos - cluster.getEvents().getNowNanos()));

@@ -1,5 +1,6 @@
 package io.keyflow.worker.task.keyed;
 
+import io.keyflow.worker.task.TaskActivity;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.keyflow.operators.KeyedOperator;
@@ -156,6 +157,18 @@ final class KeyedEpoch<O> {
             || epoch.offloadPolicy().isInputTooFast();
     waitNanos = Math.min(waitNanos, segmentDriver.runStep(mayOffload));
     return hasIndexWork ? Tasklet.RUN_AGAIN : waitNanos;
+  }
+
+  /** Follows each step. {@code isWaiting} tells whether the next one waits for a wake-up. */
+  void recordActivity(boolean isWaiting) {
+    TaskActivity.State state = TaskActivity.State.IDLE;
+    if (isWaiting && isFull()) {
+      state = TaskActivity.State.BACKPRESSURED;
+    } else if (isWaiting && input.peekElement() instanceof RecordBatch) {
+      state = TaskActivity.State.BUSY;
+    }
+    task.getActivity().setState(state, clock);
+    task.getActivity().addOutputRecords(output.takeWrittenRecordCount());
   }
 
   /** A fill adds state, so it pauses with the sources. A sweep frees state, and never pauses. */

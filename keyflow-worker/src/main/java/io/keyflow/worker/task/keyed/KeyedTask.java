@@ -1,5 +1,6 @@
 package io.keyflow.worker.task.keyed;
 
+import io.keyflow.worker.task.TaskActivity;
 import static java.util.Objects.requireNonNull;
 
 import io.keyflow.api.graph.StageNode;
@@ -314,15 +315,17 @@ public final class KeyedTask<O> extends MailboxTask implements HeldEventHandler 
   @Override
   protected long processInput() {
     if (current == null) {
+      getActivity().setState(TaskActivity.State.IDLE, definition.clock());
       // Between two epochs, the snapshot of the barrier is still being encoded.
       return operator.isSnapshotInProgress() && operator.runMaintenance()
           ? RUN_AGAIN
           : WAIT_FOR_WAKE_UP;
     }
     markBusy(definition.clock().getElapsedNanos());
-    long waitNanos = current.processInput();
+    KeyedEpoch<O> epoch = current; // A handoff's barrier clears the field.
+    long waitNanos = epoch.processInput();
     boolean hasMaintenance = operator.runMaintenance();
-
+    epoch.recordActivity(current != null && waitNanos != RUN_AGAIN);
     return hasMaintenance ? RUN_AGAIN : Math.min(waitNanos, MAINTENANCE_INTERVAL_NANOS);
   }
 

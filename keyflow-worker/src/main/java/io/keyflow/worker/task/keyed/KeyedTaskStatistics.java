@@ -31,7 +31,8 @@ public final class KeyedTaskStatistics {
   /** A prime, so that keys that arrive in a cycle are sampled evenly. */
   private static final int KEY_SAMPLE_STRIDE = 7;
 
-  private static final int MAX_SAMPLED_KEY_BYTES = 256;
+  /** The first records of an interval are all sampled, so that a low rate has enough samples. */
+  private static final int DENSE_SAMPLE_COUNT = 64;
 
   /** The capacity is averaged over about this much processing time. */
   private static final double CAPACITY_WINDOW_NANOS = 100e6;
@@ -44,7 +45,7 @@ public final class KeyedTaskStatistics {
   private final AtomicLong offloadedBytes = new AtomicLong();
   private final AtomicLong compactedBytes = new AtomicLong();
   private final AtomicLong inputPauseNanos = new AtomicLong();
-  private final SpscArrayQueue<String> keySamples = new SpscArrayQueue<>(KEY_SAMPLE_CAPACITY);
+  private final SpscArrayQueue<KeySample> keySamples = new SpscArrayQueue<>(KEY_SAMPLE_CAPACITY);
   private final int[] recordCountByKeyGroup = new int[KeyGroups.COUNT];
   private int recordsUntilSample;
 
@@ -122,11 +123,16 @@ public final class KeyedTaskStatistics {
     return stateStatistics;
   }
 
-  /** Returns keys sampled evenly from the first records since the previous call. */
-  public List<String> drainKeySamples() {
-    List<String> keys = new ArrayList<>();
+  /** Returns keys sampled from the first records since the previous call. */
+  public List<KeySample> drainKeySamples() {
+    List<KeySample> keys = new ArrayList<>();
     keySamples.drain(keys::add, KEY_SAMPLE_CAPACITY);
     return keys;
+  }
+
+  /** Like {@link #drainKeySamples}, with only their text. */
+  public List<String> drainSampledKeys() {
+    return drainKeySamples().stream().map(KeySample::text).toList();
   }
 
   /**
@@ -273,11 +279,8 @@ public final class KeyedTaskStatistics {
       count++;
       recordCountByKeyGroup[RecordLayout.getKeyGroup(batch, position)]++;
       if (isSampling && --recordsUntilSample <= 0) {
-        recordsUntilSample = KEY_SAMPLE_STRIDE;
-        int keyLength = Math.min(RecordLayout.getKeyLength(batch, position), MAX_SAMPLED_KEY_BYTES);
-        isSampling =
-            keySamples.offer(
-                new String(batch, position + RecordLayout.HEADER_BYTES, keyLength, UTF_8));
+        recordsUntilSample = keySamples.size() < DENSE_SAMPLE_COUNT ? 1 : KEY_SAMPLE_STRIDE;
+        isSampling = keySamples.offer(KeySample.readSample(batch, position));
       }
     }
     recordCount.addAndGet(count);

@@ -1,5 +1,6 @@
 package io.keyflow.worker.task.source;
 
+import io.keyflow.worker.task.TaskActivity;
 import static java.util.Objects.requireNonNull;
 
 import io.keyflow.api.connector.ResumePosition;
@@ -187,6 +188,7 @@ final class SourceEpoch<T> {
   void reportStalls() {
     long nowNanos = clock.getElapsedNanos();
     stalls.beginStep(nowNanos);
+    recordActivity();
     if (nowNanos - lastProgressNanos >= MAX_PROGRESS_INTERVAL_NANOS) {
       writeProgress();
       output.flush();
@@ -198,6 +200,19 @@ final class SourceEpoch<T> {
     stalls.endStep(
         !output.hasCredit() || output.getPauseRequest().includesRequest(PauseRequest.RETRIES),
         clock.getElapsedNanos());
+    recordActivity();
+  }
+
+  /** A poll waits for input until its first record, which marks the task as busy. */
+  private void recordActivity() {
+    TaskActivity.State state = TaskActivity.State.IDLE;
+    if (!output.hasCredit() || output.isQuotaExhausted()) {
+      state = TaskActivity.State.BACKPRESSURED;
+    } else if (poller.hasRunningJobs()) {
+      state = TaskActivity.State.BUSY;
+    }
+    task.getActivity().setState(state, clock);
+    task.getActivity().addOutputRecords(output.takeWrittenRecordCount());
   }
 
   /** Reads one batch, and returns the result of {@link Tasklet#runStep}. */

@@ -1,5 +1,6 @@
 package io.keyflow.worker.task.source;
 
+import io.keyflow.worker.task.TaskActivity;
 import static java.util.Objects.requireNonNull;
 
 import io.keyflow.api.connector.Source;
@@ -398,6 +399,8 @@ public final class SourceTask<T> extends MailboxTask implements HeldEventHandler
     String sourceName = definition.node().name();
     if (current != null) {
       current.reportStalls();
+    } else {
+      getActivity().setState(TaskActivity.State.IDLE, definition.clock());
     }
     try {
       // The reader is created before the first attempt, because that can take a second.

@@ -1,0 +1,121 @@
+package io.keyflow.coordinator.diagnosis;
+
+import io.keyflow.coordinator.status.Bottleneck;
+import io.keyflow.protocol.metadata.ClusterMetadata;
+import java.util.Comparator;
+import io.keyflow.protocol.metadata.CompletedCheckpoint;
+import java.util.HashMap;
+import io.keyflow.coordinator.health.HealthMonitor;
+import io.keyflow.coordinator.status.HotKeyStatus;
+import io.keyflow.coordinator.config.JobDeployment;
+import io.keyflow.api.graph.JobGraph;
+import io.keyflow.coordinator.leader.LeaderComponent;
+import io.keyflow.coordinator.leader.LeaderContext;
+import java.util.List;
+import java.util.Map;
+import io.keyflow.coordinator.membership.Membership;
+import org.jspecify.annotations.Nullable;
+import io.keyflow.coordinator.status.OperatorStatus;
+import java.util.Optional;
+import io.keyflow.coordinator.metadata.OutputQueries;
+import io.keyflow.coordinator.leader.StepPhase;
+import java.util.TreeMap;
+import io.keyflow.coordinator.membership.WorkerSession;
+/** Describes where the job spends its time. Its steps only measure the sinks. */
+public final class LoadDiagnosis implements LeaderComponent {
+  private static final int MAX_HOT_KEY_COUNT = 10;
+
+  /** The fields of these names in {@link ClusterStatus}. */
+  public record Result(
+      List<OperatorStatus> operators,
+      @Nullable Bottleneck bottleneck,
+      @Nullable String slowestWorker,
+      List<HotKeyStatus> hotKeys) {}
+
+  private final LeaderContext context;
+  private final Membership membership;
+  private final HealthMonitor health;
+  private final Map<String, SinkMeter> metersBySink = new TreeMap<>();
+  private Optional<JobGraph> graph = Optional.empty();
+  private long countedCheckpointId = -1;
+
+  public LoadDiagnosis(LeaderContext context, Membership membership, HealthMonitor health) {
+    this.context = context;
+    this.membership = membership;
+    this.health = health;
+  }
+
+  @Override
+  public StepPhase getStepPhase() {
+    return StepPhase.MAINTAIN;
+  }
+
+  @Override
+  public void advance() {
+    ClusterMetadata metadata = context.getMetadata();
+    long nowNanos = context.getNowNanos();
+    graph = context.getJobs().findJob(metadata.getJob()).map(JobDeployment::graph);
+    if (graph.isEmpty()) {
+      return;
+    }
+    graph.get().sinks().forEach(sink -> metersBySink.computeIfAbsent(sink.name(), _ -> new SinkMeter()));
+    List<CompletedCheckpoint> checkpoints = metadata.getCheckpointsList();
+    int startIndex = checkpoints.size();
+    while (startIndex > 0 && checkpoints.get(startIndex - 1).getCheckpointId() > countedCheckpointId) {
+      startIndex--;
+    }
+    for (CompletedCheckpoint checkpoint : checkpoints.subList(startIndex, checkpoints.size())) {
+      countedCheckpointId = checkpoint.getCheckpointId();
+      metersBySink.forEach(
+          (sink, meter) -> {
+            if (checkpoint.containsRecordCountsBySink(sink)) {
+              meter.addOutput(
+                  countedCheckpointId, checkpoint.getRecordCountsBySinkOrThrow(sink), nowNanos);
+            }
+          });
+    }
+    metersBySink.forEach(
+        (sink, meter) ->
+            meter.recordProgress(OutputQueries.getPublishedCheckpointId(metadata, sink), nowNanos));
+  }
+
+  public Result diagnoseLoad() {
+    List<WorkerLoad> workers =
+        membership.listOwners().stream()
+            .filter(WorkerSession::hasCurrentStatistics)
+            .map(owner -> new WorkerLoad(owner.getName(), owner.getStatistics()))
+            .toList();
+    Map<String, OperatorStatus.Load> sinkLoads = new HashMap<>();
+    metersBySink.forEach(
+        (sink, meter) -> sinkLoads.computeIfAbsent(sink, _ -> meter.getLoad(context.getNowNanos())));
+    List<OperatorStatus> operators =
+        graph.map(job -> OperatorGraph.listOperators(job, workers, sinkLoads)).orElse(List.of());
+    return new Result(
+        operators,
+        BottleneckFinder.findBottleneck(operators, workers).orElse(null),
+        health
+            .findSlowMember()
+            .map(WorkerSession::getName)
+            .or(() -> BottleneckFinder.findSlowWorker(operators, workers))
+            .orElse(null),
+        listHotKeys(workers));
+  }
+
+  private static List<HotKeyStatus> listHotKeys(List<WorkerLoad> workers) {
+    return workers.stream()
+        .flatMap(
+            worker ->
+                worker.statistics().getHotKeysList().stream()
+                    .map(
+                        key ->
+                            new HotKeyStatus(
+                                key.getStage(),
+                                key.getKey(),
+                                key.getTruncated(),
+                                worker.name(),
+                                key.getRecordsPerSecond())))
+        .sorted(Comparator.comparingDouble(HotKeyStatus::recordsPerSecond).reversed())
+        .limit(MAX_HOT_KEY_COUNT)
+        .toList();
+  }
+}

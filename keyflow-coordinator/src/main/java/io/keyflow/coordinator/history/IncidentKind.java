@@ -1,0 +1,42 @@
+package io.keyflow.coordinator.history;
+
+import java.util.stream.Collectors;
+import io.keyflow.coordinator.status.Incident;
+import java.util.Set;
+import java.util.stream.Stream;
+/** The kinds of incidents besides the wait reasons, each of whose codes is a kind too. */
+public enum IncidentKind {
+  /** The lag is high, and a source or stage is the bottleneck. */
+  OVERLOAD,
+  /** The lag is high without a bottleneck. */
+  LAG,
+  /** A sink publishes, but is behind. */
+  SINK_DELAYED,
+  /** From a fault until its attempt serves. */
+  RECOVERY,
+  /** A member is silent, and has not been evicted. */
+  WORKER_PAUSED,
+  WORKER_SLOW,
+  WORKER_LOST,
+  /** A worker's key groups were taken from it, because it was unhealthy. */
+  WORKER_REMOVED,
+  BACKUPS_MISSING,
+  COORDINATOR_UNAVAILABLE,
+  SUSPENDED,
+  /** The first attempt. */
+  JOB_START,
+  WORKER_DRAINED,
+  HANDOFF,
+  DEPLOYMENT,
+  LEADER_CHANGE;
+
+  private static final Set<String> NAMES_WITHOUT_IMPAIRMENT =
+      Stream.of(RECOVERY, JOB_START, WORKER_DRAINED, HANDOFF, DEPLOYMENT, LEADER_CHANGE)
+          .map(IncidentKind::name)
+          .collect(Collectors.toUnmodifiableSet());
+
+  /** Returns false for a planned change, and for a recovery, which the job's state shows. */
+  public static boolean isImpairment(Incident incident) {
+    return !NAMES_WITHOUT_IMPAIRMENT.contains(incident.kind());
+  }
+}

@@ -1,0 +1,134 @@
+package io.keyflow.coordinator.history;
+
+import io.keyflow.coordinator.status.CheckpointKind;
+import io.keyflow.coordinator.status.ClusterStatus;
+import io.keyflow.coordinator.deployment.DeploymentController;
+import io.keyflow.coordinator.deployment.DeploymentStatus;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Optional;
+import io.keyflow.coordinator.status.RecoveryTimeline;
+import io.keyflow.runtime.SafeText;
+import io.keyflow.protocol.history.StoredHistory;
+import io.keyflow.protocol.history.StoredIncident;
+/**
+ * Records the changes of the leader, the recoveries and the deployments.
+ *
+ * <p>Thread ownership: the control thread.
+ */
+final class JobIncidents {
+  private final IncidentLog incidents;
+  private final DeploymentController deployments;
+  private long lastAttempt;
+
+  JobIncidents(IncidentLog incidents, DeploymentController deployments, StoredHistory stored) {
+    this.incidents = incidents;
+    this.deployments = deployments;
+    lastAttempt =
+        stored.getIncidentsList().stream().mapToLong(StoredIncident::getAttempt).max().orElse(0);
+  }
+
+  /** {@code gapMillis} is the time since the history's last sample, or 0 without one. */
+  void recordElection(String leader, StoredHistory stored, long gapMillis, long nowMillis) {
+    String predecessor =
+        stored.getIncidentsList().reversed().stream()
+            .filter(incident -> incident.getKind().equals(IncidentKind.LEADER_CHANGE.name()))
+            .findFirst()
+            .map(StoredIncident::getSubject)
+            .map(name -> name.equals(leader) ? " again" : " after " + name)
+            .orElse("");
+    String gap =
+        gapMillis < 1000
+            ? ""
+            : " The history has no data for the previous %d s.".formatted(gapMillis / 1000);
+    incidents.putIncident(
+        IncidentLog.createIncident(
+                IncidentKind.LEADER_CHANGE,
+                leader,
+                nowMillis,
+                "%s became the leader%s.%s".formatted(leader, predecessor, gap))
+            .setEndTimeMillis(nowMillis));
+  }
+
+  void observeStatus(ClusterStatus status, long nowMillis) {
+    recordRecoveries(status, nowMillis);
+    for (StoredIncident open : incidents.listOpenIncidents(IncidentKind.DEPLOYMENT)) {
+      Optional<DeploymentStatus> deployment = deployments.findStatus(open.getSubject());
+      StoredIncident.Builder updated =
+          open.toBuilder()
+              .setCause(
+                  deployment
+                      .map(found -> describeDeployment(found.phase().name(), found.message()))
+                      .orElse("The deployment ended with its leader, and changed nothing."));
+      if (deployment.map(found -> found.phase().isFinal()).orElse(true)) {
+        updated.setEndTimeMillis(nowMillis);
+      }
+      incidents.putIncident(updated);
+    }
+  }
+
+  /** Opens the incident of a deployment in progress, unless it has one. */
+  void observeDeployment(long nowMillis) {
+    deployments
+        .findOpenStatus()
+        .filter(
+            deployment ->
+                incidents.listOpenIncidents(IncidentKind.DEPLOYMENT).stream()
+                    .noneMatch(open -> open.getSubject().equals(deployment.id())))
+        .ifPresent(
+            deployment ->
+                incidents.putIncident(
+                    IncidentLog.createIncident(
+                        IncidentKind.DEPLOYMENT,
+                        deployment.id(),
+                        nowMillis,
+                        describeDeployment(deployment.phase().name(), deployment.message()))));
+  }
+
+  private void recordRecoveries(ClusterStatus status, long nowMillis) {
+    Map<Long, StoredIncident> openByAttempt = new HashMap<>();
+    incidents
+        .listOpenIncidents(IncidentKind.RECOVERY, IncidentKind.JOB_START)
+        .forEach(open -> openByAttempt.put(open.getAttempt(), open));
+    for (RecoveryTimeline recovery : status.recoveries()) {
+      StoredIncident open = openByAttempt.remove(recovery.attempt());
+      if (open == null && recovery.attempt() <= lastAttempt) {
+        continue;
+      }
+      lastAttempt = Math.max(lastAttempt, recovery.attempt());
+      StoredIncident.Builder incident = open == null ? describeRecovery(recovery) : open.toBuilder();
+      if (recovery.servingMs() != null) {
+        incident.setEndTimeMillis(recovery.originTimeMs() + recovery.servingMs());
+      } else if (recovery.attempt() < status.attempt()) {
+        incident.setEndTimeMillis(
+            status.recoveries().stream()
+                .filter(next -> next.attempt() > recovery.attempt())
+                .mapToLong(next -> next.originTimeMs() + next.commitMs())
+                .findFirst()
+                .orElse(nowMillis));
+      }
+      incidents.putIncident(incident);
+    }
+    openByAttempt.values().forEach(open -> incidents.putIncident(open.toBuilder().setEndTimeMillis(nowMillis)));
+  }
+
+  private static StoredIncident.Builder describeRecovery(RecoveryTimeline recovery) {
+    return IncidentLog.createIncident(
+            recovery.attempt() == 1 ? IncidentKind.JOB_START : IncidentKind.RECOVERY,
+            "",
+            recovery.originTimeMs(),
+            "Attempt %d started from checkpoint %d in %s: %s."
+                .formatted(
+                    recovery.attempt(),
+                    recovery.restoredCheckpointId(),
+                    recovery.restoredCheckpointKind() == CheckpointKind.REPLICATED
+                        ? "the workers' memory"
+                        : "the store",
+                    SafeText.escapeLine(recovery.cause())))
+        .setAttempt(recovery.attempt());
+  }
+
+  private static String describeDeployment(String phase, String message) {
+    return "The deployment is %s. %s".formatted(phase, SafeText.escapeLine(message)).strip();
+  }
+}

@@ -1,0 +1,168 @@
+package io.keyflow.coordinator.history;
+
+import java.util.ArrayList;
+import io.keyflow.coordinator.status.Bottleneck;
+import io.keyflow.coordinator.status.ClusterStatus;
+import io.keyflow.coordinator.status.CoordinatorStatus;
+import java.util.EnumMap;
+import java.util.EnumSet;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import io.keyflow.coordinator.status.OperatorStatus;
+import java.util.Set;
+import io.keyflow.coordinator.status.WaitReason;
+import io.keyflow.coordinator.status.WorkerStatus;
+import static java.util.stream.Collectors.joining;
+/** Finds the conditions that a status shows. */
+final class StatusConditions {
+  private static final long MIN_OVERLOAD_LAG_MILLIS = 2000;
+  private static final long MIN_LAG_MILLIS = 5000;
+  private static final long MIN_DURATION_MILLIS = 1500;
+
+  /** For a few seconds after a recovery, backups are seeded and one worker can be slower. */
+  private static final long SETTLING_MILLIS = 5000;
+
+  /** The averages of the operators' load need this long to show a bottleneck. */
+  private static final long MIN_LAG_DURATION_MILLIS = 3000;
+
+  /** Each worker gets its own incident for these. The other codes have a shared cause. */
+  private static final Set<WaitReason.Code> WORKER_CODES =
+      EnumSet.of(
+          WaitReason.Code.UNHEALTHY_WORKER,
+          WaitReason.Code.DEGRADED_MACHINE,
+          WaitReason.Code.MEMORY_FULL,
+          WaitReason.Code.DISK_FILLING,
+          WaitReason.Code.DISK_FAILING,
+          WaitReason.Code.THREADS_ABANDONED);
+
+  private StatusConditions() {}
+
+  static List<Condition> listConditions(ClusterStatus status, boolean expectsBackups) {
+    List<Condition> conditions = new ArrayList<>();
+    addWaitReasons(status, conditions);
+    for (CoordinatorStatus coordinator : status.coordinators()) {
+      if (coordinator.state() == CoordinatorStatus.State.UNREACHABLE
+          || coordinator.state() == CoordinatorStatus.State.NOT_READY) {
+        String cause =
+            "%s at %s is unreachable or not ready."
+                .formatted(coordinator.name(), coordinator.address());
+        conditions.add(
+            new Condition(
+                IncidentKind.COORDINATOR_UNAVAILABLE, coordinator.name(), cause, MIN_DURATION_MILLIS));
+      }
+    }
+    if (status.state() == ClusterStatus.State.SUSPENDED) {
+      conditions.add(
+          new Condition(IncidentKind.SUSPENDED, "", "An operator has stopped the job.", 0));
+    } else if (status.attempt() > 0) {
+      addLoadConditions(status, conditions);
+      if (expectsBackups && status.unprotectedKeyGroupCount() > 0) {
+        String cause =
+            "%d key groups have no backup, so the loss of their worker needs a recovery from the store."
+                .formatted(status.unprotectedKeyGroupCount());
+        conditions.add(
+            new Condition(IncidentKind.BACKUPS_MISSING, "", cause, SETTLING_MILLIS));
+      }
+    }
+    return conditions;
+  }
+
+  private static void addWaitReasons(ClusterStatus status, List<Condition> conditions) {
+    Set<String> silentWorkers = new HashSet<>();
+    status.workers().stream()
+        .filter(worker -> worker.state() == WorkerStatus.State.SUSPECTED)
+        .forEach(worker -> silentWorkers.add(worker.name()));
+    Map<WaitReason.Code, List<WaitReason>> reasonsByCode = new EnumMap<>(WaitReason.Code.class);
+    for (WaitReason reason : status.waitReasons()) {
+      // A silent worker has an incident already.
+      if (reason.code() != WaitReason.Code.UNHEALTHY_WORKER
+          || !silentWorkers.contains(reason.worker())) {
+        reasonsByCode.computeIfAbsent(reason.code(), _ -> new ArrayList<>()).add(reason);
+      }
+    }
+    reasonsByCode.forEach(
+        (code, reasons) -> {
+          boolean isPerWorker = WORKER_CODES.contains(code);
+          for (WaitReason reason :
+              reasons.subList(
+                  0, Math.min(reasons.size(), isPerWorker ? Condition.MAX_COUNT_PER_KIND : 1))) {
+            String subject = isPerWorker ? Objects.requireNonNullElse(reason.worker(), "") : "";
+            conditions.add(new Condition(code, subject, reason.message(), MIN_DURATION_MILLIS));
+          }
+        });
+  }
+
+  private static void addLoadConditions(ClusterStatus status, List<Condition> conditions) {
+    String slowestWorker = status.slowestWorker();
+    if (slowestWorker != null) {
+      conditions.add(
+          new Condition(
+              IncidentKind.WORKER_SLOW,
+              slowestWorker,
+              slowestWorker
+                  + " is short of CPU time, or takes much longer per record than the other workers.",
+              SETTLING_MILLIS));
+    }
+    Bottleneck bottleneck = status.bottleneck();
+    boolean isSink =
+        bottleneck != null
+            && status.operators().stream()
+                .anyMatch(
+                    operator ->
+                        operator.id().equals(bottleneck.operator())
+                            && operator.kind() == OperatorStatus.Kind.SINK);
+    if (bottleneck != null
+        && isSink
+        && status.waitReasons().stream()
+            .noneMatch(reason -> reason.code() == WaitReason.Code.SINK_UNAVAILABLE)) {
+      conditions.add(
+          new Condition(
+              IncidentKind.SINK_DELAYED,
+              bottleneck.operator(),
+              bottleneck.message(),
+              MIN_DURATION_MILLIS));
+    }
+    long lagMillis = status.lagMs();
+    String lag = "The lag reached %d s. ".formatted(lagMillis / 1000);
+    if (bottleneck != null && !isSink && lagMillis >= MIN_OVERLOAD_LAG_MILLIS) {
+      conditions.add(
+          new Condition(
+              IncidentKind.OVERLOAD.name(),
+              bottleneck.operator(),
+              lag + bottleneck.message(),
+              0,
+              MIN_DURATION_MILLIS,
+              lagMillis));
+    } else if (lagMillis >= MIN_LAG_MILLIS) {
+      conditions.add(
+          new Condition(
+              IncidentKind.LAG.name(),
+              "",
+              lag + explainLag(status),
+              0,
+              MIN_LAG_DURATION_MILLIS,
+              lagMillis));
+    }
+  }
+
+  private static String explainLag(ClusterStatus status) {
+    if (!status.waitReasons().isEmpty()) {
+      return status.waitReasons().stream()
+          .map(reason -> reason.code().name())
+          .distinct()
+          .collect(joining(", ", "The cluster waited for ", "."));
+    }
+    if (status.state() != ClusterStatus.State.RUNNING) {
+      return "The job was recovering.";
+    }
+    boolean hasBackpressure =
+        status.operators().stream()
+            .map(OperatorStatus::load)
+            .anyMatch(load -> load != null && load.maxBackpressureRatio() >= 0.5);
+    return hasBackpressure
+        ? "Tasks waited for credit while no stage was saturated. Check the network between the workers."
+        : "No source or stage was saturated. Check how fast the source's system delivers records.";
+  }
+}
