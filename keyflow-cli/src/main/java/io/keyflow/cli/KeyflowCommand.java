@@ -1,12 +1,12 @@
 package io.keyflow.cli;
 
-import io.keyflow.cli.admin.HistoryCommand;
 import static java.util.Objects.requireNonNull;
 
 import io.keyflow.cli.admin.CheckpointsCommand;
 import io.keyflow.cli.admin.CoordinatorsCommand;
 import io.keyflow.cli.admin.DrainCommand;
 import io.keyflow.cli.admin.FeatureLevelCommand;
+import io.keyflow.cli.admin.HistoryCommand;
 import io.keyflow.cli.admin.StatusCommand;
 import io.keyflow.cli.admin.WaitCommand;
 import io.keyflow.cli.data.GetCommand;

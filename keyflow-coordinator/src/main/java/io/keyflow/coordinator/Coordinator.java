@@ -1,6 +1,5 @@
 package io.keyflow.coordinator;
 
-import io.keyflow.coordinator.status.ClusterHistory;
 import io.keyflow.api.connector.AccessProbe;
 import io.keyflow.coordinator.config.CoordinatorConfig;
 import io.keyflow.coordinator.config.LoadedJobs;
@@ -29,6 +28,7 @@ import io.keyflow.coordinator.operation.Takeover;
 import io.keyflow.coordinator.reconfiguration.Reconfiguration;
 import io.keyflow.coordinator.session.LeaderSession;
 import io.keyflow.coordinator.status.CheckpointStatus;
+import io.keyflow.coordinator.status.ClusterHistory;
 import io.keyflow.coordinator.status.ClusterStatus;
 import io.keyflow.protocol.NodeAddress;
 import io.keyflow.protocol.control.CoordinatorAnnouncement;
@@ -342,7 +342,11 @@ public final class Coordinator implements CoordinatorOperations, LeadershipListe
     context.setMetadata(getMetadata());
     LeaderSession started =
         new LeaderSession(
-            context, group, reachability, serviceFactory.createService(this, context.getLoop()), stateMachine::getHistory);
+            context,
+            group,
+            reachability,
+            serviceFactory.createService(this, context.getLoop()),
+            stateMachine::getHistory);
     session = started;
     server.setListener(started);
     context

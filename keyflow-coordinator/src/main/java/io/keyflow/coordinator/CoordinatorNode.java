@@ -1,6 +1,5 @@
 package io.keyflow.coordinator;
 
-import io.keyflow.coordinator.admin.HistoryApi;
 import io.keyflow.api.connector.AccessProbe;
 import io.keyflow.api.connector.CheckpointStore;
 import io.keyflow.checkpoint.CheckpointReader;
@@ -9,6 +8,7 @@ import io.keyflow.coordinator.admin.AdminApi;
 import io.keyflow.coordinator.admin.BackgroundOperations;
 import io.keyflow.coordinator.admin.ClusterMetrics;
 import io.keyflow.coordinator.admin.DeploymentApi;
+import io.keyflow.coordinator.admin.HistoryApi;
 import io.keyflow.coordinator.admin.LeaderLocator;
 import io.keyflow.coordinator.admin.LeaderRoutes;
 import io.keyflow.coordinator.admin.MembershipApi;

@@ -1,6 +1,7 @@
 package io.keyflow.runtime;
 
 import java.util.concurrent.atomic.AtomicLong;
+
 /**
  * Sums periods of time, including the one in progress. Its state is one word, so a reader never
  * waits for the writer.

@@ -1,13 +1,15 @@
 package io.keyflow.cli.admin;
 
-import java.util.ArrayList;
-import java.time.temporal.ChronoUnit;
-import java.time.Instant;
-import tools.jackson.databind.JsonNode;
-import java.util.List;
-import io.keyflow.runtime.SafeText;
-import io.keyflow.cli.TerminalText;
 import static java.util.stream.Collectors.joining;
+
+import io.keyflow.cli.TerminalText;
+import io.keyflow.runtime.SafeText;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
+import java.util.ArrayList;
+import java.util.List;
+import tools.jackson.databind.JsonNode;
+
 /** Formats the operators, hot keys and incidents of a status or a history. */
 final class DiagnosisText {
   private static final int MAX_HOT_KEY_COUNT = 3;
@@ -89,7 +91,11 @@ final class DiagnosisText {
               formatPercent(load.path("max_busy_ratio")),
               load.hasNonNull("busiest_worker") ? load.path("busiest_worker").asString() : "-",
               formatPercent(load.path("backpressure_ratio")),
-              operator.path("inputs").valueStream().map(JsonNode::asString).collect(joining(", "))));
+              operator
+                  .path("inputs")
+                  .valueStream()
+                  .map(JsonNode::asString)
+                  .collect(joining(", "))));
     }
     return TerminalText.formatTable(rows);
   }

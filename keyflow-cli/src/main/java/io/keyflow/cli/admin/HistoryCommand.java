@@ -1,15 +1,15 @@
 package io.keyflow.cli.admin;
 
+import io.keyflow.cli.TerminalText;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
-import java.time.Duration;
-import tools.jackson.databind.JsonNode;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
-import io.keyflow.cli.TerminalText;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
+import tools.jackson.databind.JsonNode;
 
 /** {@code keyflow history}. */
 @Command(
@@ -49,10 +49,15 @@ public final class HistoryCommand extends ReportCommand {
   /** Each row shows the sample with the greatest lag of its period. */
   static String formatHistory(JsonNode history) {
     List<JsonNode> samples = history.path("samples").valueStream().toList();
-    var text = new StringBuilder(samples.isEmpty() ? "No samples in this range.\n" : formatSamples(samples));
+    var text =
+        new StringBuilder(
+            samples.isEmpty() ? "No samples in this range.\n" : formatSamples(samples));
     text.append('\n');
-    history.path("incidents").forEach(incident -> text.append(DiagnosisText.describeIncident(incident)));
-    return text.append(history.path("incidents").isEmpty() ? "No incidents in this range.\n" : "").toString();
+    history
+        .path("incidents")
+        .forEach(incident -> text.append(DiagnosisText.describeIncident(incident)));
+    return text.append(history.path("incidents").isEmpty() ? "No incidents in this range.\n" : "")
+        .toString();
   }
 
   private static String formatSamples(List<JsonNode> samples) {
@@ -67,7 +72,9 @@ public final class HistoryCommand extends ReportCommand {
       long endMillis = getEndMillis(samples.get(index));
       boolean isLast = index == samples.size() - 1;
       long gapMillis = isLast ? 0 : getStartMillis(samples.get(index + 1)) - endMillis;
-      if (isLast || gapMillis > 0 || endMillis - getStartMillis(samples.get(startIndex)) >= periodMillis) {
+      if (isLast
+          || gapMillis > 0
+          || endMillis - getStartMillis(samples.get(startIndex)) >= periodMillis) {
         rows.add(
             createRow(
                 Collections.max(

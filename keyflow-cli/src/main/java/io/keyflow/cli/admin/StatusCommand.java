@@ -10,7 +10,8 @@ import tools.jackson.databind.JsonNode;
 /** {@code keyflow status}. */
 @Command(
     name = "status",
-    description = "Shows the job, its workers, its bottleneck, the last recovery and what the cluster waits for.")
+    description =
+        "Shows the job, its workers, its bottleneck, the last recovery and what the cluster waits for.")
 public final class StatusCommand extends ReportCommand {
   @Override
   JsonNode fetchReport(AdminClient client) {

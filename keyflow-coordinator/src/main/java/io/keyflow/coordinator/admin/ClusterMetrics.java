@@ -1,7 +1,6 @@
 package io.keyflow.coordinator.admin;
 
 import io.keyflow.coordinator.history.IncidentKind;
-import java.util.Optional;
 import io.keyflow.coordinator.operation.CoordinatorOperations;
 import io.keyflow.coordinator.status.CheckpointStatus;
 import io.keyflow.coordinator.status.ClusterStatus;
@@ -13,6 +12,7 @@ import io.keyflow.runtime.Clock;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Supplier;
 import java.util.function.ToDoubleFunction;
 import org.jspecify.annotations.Nullable;

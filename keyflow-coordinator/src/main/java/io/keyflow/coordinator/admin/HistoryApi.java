@@ -1,10 +1,11 @@
 package io.keyflow.coordinator.admin;
 
-import io.keyflow.http.ApiRequest;
-import io.keyflow.coordinator.status.ClusterHistory;
-import java.util.concurrent.CompletableFuture;
 import io.keyflow.coordinator.Coordinator;
+import io.keyflow.coordinator.status.ClusterHistory;
+import io.keyflow.http.ApiRequest;
 import io.keyflow.http.HttpRoute;
+import java.util.concurrent.CompletableFuture;
+
 /** The route of the history. It has hot keys, so it needs the permission of a read. */
 public record HistoryApi(Coordinator coordinator) {
   public HttpRoute createRoute(LeaderRoutes routes) {
@@ -15,7 +16,8 @@ public record HistoryApi(Coordinator coordinator) {
 
   private CompletableFuture<ClusterHistory> getHistory(ApiRequest request) {
     return coordinator.getHistory(
-        parseTime(request, "since_ms", Long.MIN_VALUE), parseTime(request, "until_ms", Long.MAX_VALUE));
+        parseTime(request, "since_ms", Long.MIN_VALUE),
+        parseTime(request, "until_ms", Long.MAX_VALUE));
   }
 
   private static long parseTime(ApiRequest request, String parameter, long defaultMillis) {

@@ -1,16 +1,17 @@
 package io.keyflow.coordinator.admin;
 
-import java.util.ArrayList;
 import io.keyflow.coordinator.status.ClusterStatus;
-import java.util.List;
+import io.keyflow.coordinator.status.OperatorStatus;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.MultiGauge;
-import io.keyflow.coordinator.status.OperatorStatus;
-import java.util.Optional;
-import java.util.stream.Stream;
-import java.util.function.Supplier;
 import io.micrometer.core.instrument.Tags;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Supplier;
 import java.util.function.ToDoubleFunction;
+import java.util.stream.Stream;
+
 /**
  * Exposes the load of the job's operators as gauges. Only the leader has them.
  *
@@ -27,10 +28,17 @@ final class OperatorMetrics {
   OperatorMetrics(MeterRegistry registry, Supplier<Optional<ClusterStatus>> statusSupplier) {
     this.registry = registry;
     this.statusSupplier = statusSupplier;
-    addLoadMetric("records.in.per.second", "Records that it receives", OperatorStatus.Load::recordsInPerSecond);
-    addLoadMetric("records.out.per.second", "Records that it writes", OperatorStatus.Load::recordsOutPerSecond);
+    addLoadMetric(
+        "records.in.per.second",
+        "Records that it receives",
+        OperatorStatus.Load::recordsInPerSecond);
+    addLoadMetric(
+        "records.out.per.second",
+        "Records that it writes",
+        OperatorStatus.Load::recordsOutPerSecond);
     addLoadMetric("busy.ratio", "Mean busy time of its tasks", OperatorStatus.Load::busyRatio);
-    addLoadMetric("max.busy.ratio", "Busy time of its busiest task", OperatorStatus.Load::maxBusyRatio);
+    addLoadMetric(
+        "max.busy.ratio", "Busy time of its busiest task", OperatorStatus.Load::maxBusyRatio);
     addLoadMetric(
         "backpressure.ratio",
         "Mean time for which its tasks wait for later operators",
@@ -93,7 +101,9 @@ final class OperatorMetrics {
   private void addMetric(String name, String description, ToDoubleFunction<OperatorStatus> reader) {
     metrics.add(
         new Metric(
-            MultiGauge.builder("keyflow.operator." + name).description(description).register(registry),
+            MultiGauge.builder("keyflow.operator." + name)
+                .description(description)
+                .register(registry),
             reader));
   }
 }

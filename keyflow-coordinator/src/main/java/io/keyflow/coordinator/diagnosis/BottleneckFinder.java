@@ -1,15 +1,16 @@
 package io.keyflow.coordinator.diagnosis;
 
+import static java.util.Objects.requireNonNull;
+
 import io.keyflow.coordinator.status.Bottleneck;
+import io.keyflow.coordinator.status.OperatorStatus;
+import io.keyflow.protocol.control.HotKey;
+import io.keyflow.protocol.control.OperatorStatistics;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
-import io.keyflow.protocol.control.OperatorStatistics;
-import io.keyflow.coordinator.status.OperatorStatus;
 import java.util.Optional;
-import static java.util.Objects.requireNonNull;
-import io.keyflow.protocol.control.HotKey;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Names the operator that limits a job, and the cause. The busiest task decides, because one

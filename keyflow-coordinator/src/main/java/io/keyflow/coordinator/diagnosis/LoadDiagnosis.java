@@ -1,26 +1,27 @@
 package io.keyflow.coordinator.diagnosis;
 
-import io.keyflow.coordinator.status.Bottleneck;
-import io.keyflow.protocol.metadata.ClusterMetadata;
-import java.util.Comparator;
-import io.keyflow.protocol.metadata.CompletedCheckpoint;
-import java.util.HashMap;
-import io.keyflow.coordinator.health.HealthMonitor;
-import io.keyflow.coordinator.status.HotKeyStatus;
-import io.keyflow.coordinator.config.JobDeployment;
 import io.keyflow.api.graph.JobGraph;
+import io.keyflow.coordinator.config.JobDeployment;
+import io.keyflow.coordinator.health.HealthMonitor;
 import io.keyflow.coordinator.leader.LeaderComponent;
 import io.keyflow.coordinator.leader.LeaderContext;
+import io.keyflow.coordinator.leader.StepPhase;
+import io.keyflow.coordinator.membership.Membership;
+import io.keyflow.coordinator.membership.WorkerSession;
+import io.keyflow.coordinator.metadata.OutputQueries;
+import io.keyflow.coordinator.status.Bottleneck;
+import io.keyflow.coordinator.status.HotKeyStatus;
+import io.keyflow.coordinator.status.OperatorStatus;
+import io.keyflow.protocol.metadata.ClusterMetadata;
+import io.keyflow.protocol.metadata.CompletedCheckpoint;
+import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import io.keyflow.coordinator.membership.Membership;
-import org.jspecify.annotations.Nullable;
-import io.keyflow.coordinator.status.OperatorStatus;
 import java.util.Optional;
-import io.keyflow.coordinator.metadata.OutputQueries;
-import io.keyflow.coordinator.leader.StepPhase;
 import java.util.TreeMap;
-import io.keyflow.coordinator.membership.WorkerSession;
+import org.jspecify.annotations.Nullable;
+
 /** Describes where the job spends its time. Its steps only measure the sinks. */
 public final class LoadDiagnosis implements LeaderComponent {
   private static final int MAX_HOT_KEY_COUNT = 10;
@@ -58,10 +59,14 @@ public final class LoadDiagnosis implements LeaderComponent {
     if (graph.isEmpty()) {
       return;
     }
-    graph.get().sinks().forEach(sink -> metersBySink.computeIfAbsent(sink.name(), _ -> new SinkMeter()));
+    graph
+        .get()
+        .sinks()
+        .forEach(sink -> metersBySink.computeIfAbsent(sink.name(), _ -> new SinkMeter()));
     List<CompletedCheckpoint> checkpoints = metadata.getCheckpointsList();
     int startIndex = checkpoints.size();
-    while (startIndex > 0 && checkpoints.get(startIndex - 1).getCheckpointId() > countedCheckpointId) {
+    while (startIndex > 0
+        && checkpoints.get(startIndex - 1).getCheckpointId() > countedCheckpointId) {
       startIndex--;
     }
     for (CompletedCheckpoint checkpoint : checkpoints.subList(startIndex, checkpoints.size())) {
@@ -87,7 +92,8 @@ public final class LoadDiagnosis implements LeaderComponent {
             .toList();
     Map<String, OperatorStatus.Load> sinkLoads = new HashMap<>();
     metersBySink.forEach(
-        (sink, meter) -> sinkLoads.computeIfAbsent(sink, _ -> meter.getLoad(context.getNowNanos())));
+        (sink, meter) ->
+            sinkLoads.computeIfAbsent(sink, _ -> meter.getLoad(context.getNowNanos())));
     List<OperatorStatus> operators =
         graph.map(job -> OperatorGraph.listOperators(job, workers, sinkLoads)).orElse(List.of());
     return new Result(

@@ -1,21 +1,22 @@
 package io.keyflow.coordinator.diagnosis;
 
-import java.util.ArrayList;
 import io.keyflow.api.graph.Edge;
-import java.util.HashMap;
 import io.keyflow.api.graph.JobGraph;
 import io.keyflow.api.graph.KeyedEdge;
-import java.util.LinkedHashSet;
-import java.util.List;
-import java.util.Map;
-import io.keyflow.protocol.OperatorIds;
-import io.keyflow.protocol.control.OperatorStatistics;
-import io.keyflow.coordinator.status.OperatorStatus;
-import java.util.Set;
 import io.keyflow.api.graph.SinkEdge;
 import io.keyflow.api.graph.SinkNode;
 import io.keyflow.api.graph.SourceNode;
 import io.keyflow.api.graph.StageNode;
+import io.keyflow.coordinator.status.OperatorStatus;
+import io.keyflow.protocol.OperatorIds;
+import io.keyflow.protocol.control.OperatorStatistics;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
 /** Combines the job's graph with the workers' statistics. */
 final class OperatorGraph {
   private OperatorGraph() {}
@@ -34,7 +35,8 @@ final class OperatorGraph {
     for (SourceNode<?> source : graph.sources()) {
       String id = OperatorIds.getSourceId(source.name());
       operators.add(
-          new OperatorStatus(id, OperatorStatus.Kind.SOURCE, source.name(), List.of(), loads.get(id)));
+          new OperatorStatus(
+              id, OperatorStatus.Kind.SOURCE, source.name(), List.of(), loads.get(id)));
       addEdges(graph, id, source.outputs(), inputsById);
     }
     for (StageNode<?> stage : graph.stages()) {
@@ -42,8 +44,7 @@ final class OperatorGraph {
       List<String> inputs = List.copyOf(inputsById.getOrDefault(id, Set.of()));
       OperatorStatus.Kind kind =
           stage.servedIndex() == null ? OperatorStatus.Kind.STAGE : OperatorStatus.Kind.INDEX;
-      operators.add(
-          new OperatorStatus(id, kind, stage.name(), inputs, loads.get(id)));
+      operators.add(new OperatorStatus(id, kind, stage.name(), inputs, loads.get(id)));
       addEdges(graph, id, stage.outputs(), inputsById);
     }
     for (SinkNode sink : graph.sinks()) {
@@ -86,7 +87,8 @@ final class OperatorGraph {
         0);
   }
 
-  private static OperatorStatus.Load mergeLoads(OperatorStatus.Load left, OperatorStatus.Load right) {
+  private static OperatorStatus.Load mergeLoads(
+      OperatorStatus.Load left, OperatorStatus.Load right) {
     int taskCount = left.taskCount() + right.taskCount();
     OperatorStatus.Load busier = right.maxBusyRatio() > left.maxBusyRatio() ? right : left;
     return new OperatorStatus.Load(
@@ -96,7 +98,8 @@ final class OperatorGraph {
         (left.busyRatio() * left.taskCount() + right.busyRatio() * right.taskCount()) / taskCount,
         busier.maxBusyRatio(),
         busier.busiestWorker(),
-        (left.backpressureRatio() * left.taskCount() + right.backpressureRatio() * right.taskCount())
+        (left.backpressureRatio() * left.taskCount()
+                + right.backpressureRatio() * right.taskCount())
             / taskCount,
         Math.max(left.maxBackpressureRatio(), right.maxBackpressureRatio()),
         0);

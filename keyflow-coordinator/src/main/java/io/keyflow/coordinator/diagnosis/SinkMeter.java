@@ -1,11 +1,12 @@
 package io.keyflow.coordinator.diagnosis;
 
-import java.util.ArrayDeque;
-import java.util.Deque;
-import org.jspecify.annotations.Nullable;
 import io.keyflow.coordinator.status.OperatorStatus;
 import io.keyflow.runtime.Stopwatch;
+import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
 /**
  * Measures one sink by its output in the replicated state: a record enters when its checkpoint is
  * saved, and leaves when that is published.
@@ -33,7 +34,8 @@ final class SinkMeter {
 
   /** Must follow the calls of {@link #addOutput} in each step. */
   void recordProgress(long publishedCheckpointId, long nowNanos) {
-    while (!unpublished.isEmpty() && unpublished.getFirst().checkpointId() <= publishedCheckpointId) {
+    while (!unpublished.isEmpty()
+        && unpublished.getFirst().checkpointId() <= publishedCheckpointId) {
       publishedCount += unpublished.removeFirst().recordCount();
     }
     busyTime.setRunning(!unpublished.isEmpty(), nowNanos);

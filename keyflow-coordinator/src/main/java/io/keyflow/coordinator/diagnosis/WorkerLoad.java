@@ -1,8 +1,9 @@
 package io.keyflow.coordinator.diagnosis;
 
 import io.keyflow.protocol.control.OperatorStatistics;
-import java.util.Optional;
 import io.keyflow.protocol.control.WorkerStatistics;
+import java.util.Optional;
+
 /** A member's current statistics. */
 public record WorkerLoad(String name, WorkerStatistics statistics) {
   Optional<OperatorStatistics> findOperator(String id) {

@@ -1,4 +1,6 @@
-/** Derives the load of each operator, and the bottleneck. The entry point is {@link LoadDiagnosis}. */
+/**
+ * Derives the load of each operator, and the bottleneck. The entry point is {@link LoadDiagnosis}.
+ */
 @NullMarked
 package io.keyflow.coordinator.diagnosis;
 

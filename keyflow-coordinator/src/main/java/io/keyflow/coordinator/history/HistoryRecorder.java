@@ -1,24 +1,25 @@
 package io.keyflow.coordinator.history;
 
-import io.keyflow.coordinator.status.ClusterStatus;
 import io.keyflow.coordinator.deployment.DeploymentController;
 import io.keyflow.coordinator.health.HealthMonitor;
-import io.keyflow.coordinator.metadata.HistoryTransitions;
-import io.keyflow.protocol.history.HistoryUpdate;
-import io.keyflow.coordinator.status.Incident;
 import io.keyflow.coordinator.leader.LeaderComponent;
 import io.keyflow.coordinator.leader.LeaderContext;
-import java.util.List;
 import io.keyflow.coordinator.leader.LogKeepAlive;
-import io.keyflow.coordinator.membership.Membership;
-import io.keyflow.protocol.metadata.MetadataCommand;
-import io.keyflow.coordinator.metadata.MetadataQueries;
 import io.keyflow.coordinator.leader.StepPhase;
+import io.keyflow.coordinator.membership.Membership;
+import io.keyflow.coordinator.metadata.HistoryTransitions;
+import io.keyflow.coordinator.metadata.MetadataQueries;
+import io.keyflow.coordinator.status.ClusterStatus;
+import io.keyflow.coordinator.status.Incident;
+import io.keyflow.protocol.history.HistoryUpdate;
 import io.keyflow.protocol.history.StoredHistory;
 import io.keyflow.protocol.history.StoredIncident;
 import io.keyflow.protocol.history.StoredSample;
-import java.util.function.Supplier;
+import io.keyflow.protocol.metadata.MetadataCommand;
+import java.util.List;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
+
 /**
  * Samples the status once a second, and records its load and its incidents. They travel in the
  * leader's periodic write, so they add no entry to the log and nothing to the store. See

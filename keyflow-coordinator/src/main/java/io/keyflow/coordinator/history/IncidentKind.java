@@ -1,9 +1,10 @@
 package io.keyflow.coordinator.history;
 
-import java.util.stream.Collectors;
 import io.keyflow.coordinator.status.Incident;
 import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
+
 /** The kinds of incidents besides the wait reasons, each of whose codes is a kind too. */
 public enum IncidentKind {
   /** The lag is high, and a source or stage is the bottleneck. */

@@ -1,15 +1,17 @@
 package io.keyflow.coordinator.history;
 
+import static java.util.Objects.requireNonNull;
+
+import io.keyflow.protocol.history.StoredIncident;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import org.jspecify.annotations.Nullable;
 import java.util.Set;
-import io.keyflow.protocol.history.StoredIncident;
-import java.util.stream.Stream;
 import java.util.TreeMap;
 import java.util.TreeSet;
-import static java.util.Objects.requireNonNull;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
 /**
  * The incidents that one leader can still change, and which of them the replicated state lacks.
  *
@@ -66,7 +68,8 @@ final class IncidentLog {
 
   List<StoredIncident> listOpenIncidents(IncidentKind... kinds) {
     return listOpenIncidents().stream()
-        .filter(incident -> Stream.of(kinds).anyMatch(kind -> kind.name().equals(incident.getKind())))
+        .filter(
+            incident -> Stream.of(kinds).anyMatch(kind -> kind.name().equals(incident.getKind())))
         .toList();
   }
 
@@ -76,7 +79,8 @@ final class IncidentLog {
       incident.setId(++lastId);
     }
     if (incident.hasEndTimeMillis()) {
-      incident.setEndTimeMillis(Math.max(incident.getStartTimeMillis(), incident.getEndTimeMillis()));
+      incident.setEndTimeMillis(
+          Math.max(incident.getStartTimeMillis(), incident.getEndTimeMillis()));
     }
     StoredIncident updated = incident.setCause(limitCause(incident.getCause())).build();
     inheritedIds.remove(updated.getId());
@@ -85,7 +89,9 @@ final class IncidentLog {
     }
   }
 
-  /** Opens the incidents of conditions that have lasted, and ends those of conditions that ended. */
+  /**
+   * Opens the incidents of conditions that have lasted, and ends those of conditions that ended.
+   */
   void applyConditions(List<Condition> conditions, long nowMillis) {
     Map<Key, StoredIncident> latestByKey = new HashMap<>();
     recentById
@@ -99,7 +105,8 @@ final class IncidentLog {
     Map<Key, Long> present = new HashMap<>();
     for (Condition condition : conditions) {
       var key = new Key(condition.kind(), condition.subject());
-      long startMillis = startMillisByCondition.getOrDefault(key, nowMillis - condition.ageMillis());
+      long startMillis =
+          startMillisByCondition.getOrDefault(key, nowMillis - condition.ageMillis());
       if (present.putIfAbsent(key, startMillis) == null) {
         applyCondition(condition, latestByKey.get(key), startMillis, nowMillis);
       }

@@ -1,16 +1,17 @@
 package io.keyflow.coordinator.history;
 
-import io.keyflow.coordinator.status.CheckpointKind;
-import io.keyflow.coordinator.status.ClusterStatus;
 import io.keyflow.coordinator.deployment.DeploymentController;
 import io.keyflow.coordinator.deployment.DeploymentStatus;
+import io.keyflow.coordinator.status.CheckpointKind;
+import io.keyflow.coordinator.status.ClusterStatus;
+import io.keyflow.coordinator.status.RecoveryTimeline;
+import io.keyflow.protocol.history.StoredHistory;
+import io.keyflow.protocol.history.StoredIncident;
+import io.keyflow.runtime.SafeText;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
-import io.keyflow.coordinator.status.RecoveryTimeline;
-import io.keyflow.runtime.SafeText;
-import io.keyflow.protocol.history.StoredHistory;
-import io.keyflow.protocol.history.StoredIncident;
+
 /**
  * Records the changes of the leader, the recoveries and the deployments.
  *
@@ -96,7 +97,8 @@ final class JobIncidents {
         continue;
       }
       lastAttempt = Math.max(lastAttempt, recovery.attempt());
-      StoredIncident.Builder incident = open == null ? describeRecovery(recovery) : open.toBuilder();
+      StoredIncident.Builder incident =
+          open == null ? describeRecovery(recovery) : open.toBuilder();
       if (recovery.servingMs() != null) {
         incident.setEndTimeMillis(recovery.originTimeMs() + recovery.servingMs());
       } else if (recovery.attempt() < status.attempt()) {
@@ -109,7 +111,9 @@ final class JobIncidents {
       }
       incidents.putIncident(incident);
     }
-    openByAttempt.values().forEach(open -> incidents.putIncident(open.toBuilder().setEndTimeMillis(nowMillis)));
+    openByAttempt
+        .values()
+        .forEach(open -> incidents.putIncident(open.toBuilder().setEndTimeMillis(nowMillis)));
   }
 
   private static StoredIncident.Builder describeRecovery(RecoveryTimeline recovery) {

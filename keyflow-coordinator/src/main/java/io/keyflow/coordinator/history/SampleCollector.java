@@ -1,18 +1,21 @@
 package io.keyflow.coordinator.history;
 
+import io.keyflow.coordinator.status.ClusterStatus;
+import io.keyflow.protocol.history.StoredSample;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import io.keyflow.coordinator.status.ClusterStatus;
 import java.util.Deque;
 import java.util.List;
-import io.keyflow.protocol.history.StoredSample;
+
 /**
  * Merges the statuses of one leader into samples of the finest tier, until they are written.
  *
  * <p>Thread ownership: the control thread.
  */
 final class SampleCollector {
-  /** A longer time between two statuses is a gap: the leader was paused, or its clock has jumped. */
+  /**
+   * A longer time between two statuses is a gap: the leader was paused, or its clock has jumped.
+   */
   private static final long MAX_PART_MILLIS = 3000;
 
   private static final int MAX_UNWRITTEN_COUNT = 12;

@@ -1,17 +1,18 @@
 package io.keyflow.coordinator.history;
 
+import io.keyflow.protocol.history.HistoryUpdate;
+import io.keyflow.protocol.history.StoredSample;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Deque;
-import io.keyflow.protocol.history.HistoryUpdate;
 import java.util.List;
-import io.keyflow.protocol.history.StoredSample;
+
 /**
  * Bounds the samples. A tier that has too many, or too many bytes, merges its oldest into one of
  * the next tier, and the last tier removes them. No clock is read, so neither a stop of the cluster
- * nor a wrong clock expires a sample. Samples are never merged across a gap, or with
- * those whose rates are unknown.
+ * nor a wrong clock expires a sample. Samples are never merged across a gap, or with those whose
+ * rates are unknown.
  */
 final class SampleRetention {
   static final long SAMPLE_MILLIS = 5000;

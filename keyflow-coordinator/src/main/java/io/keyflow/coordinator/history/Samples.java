@@ -2,18 +2,19 @@ package io.keyflow.coordinator.history;
 
 import io.keyflow.coordinator.status.Bottleneck;
 import io.keyflow.coordinator.status.ClusterStatus;
-import java.util.Comparator;
 import io.keyflow.coordinator.status.HotKeyStatus;
-import java.util.LinkedHashMap;
-import java.util.List;
-import java.util.Map;
 import io.keyflow.coordinator.status.OperatorStatus;
-import java.util.Optional;
+import io.keyflow.coordinator.status.WorkerStatus;
 import io.keyflow.protocol.history.StoredHotKey;
 import io.keyflow.protocol.history.StoredLoad;
 import io.keyflow.protocol.history.StoredSample;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
-import io.keyflow.coordinator.status.WorkerStatus;
+
 /** Creates and merges the samples of the history. */
 final class Samples {
   private static final int MAX_HOT_KEY_COUNT = 3;
@@ -45,7 +46,9 @@ final class Samples {
     sample
         .setRecordsPerSecond((float) status.recordsPerSecond())
         .setQueriesPerSecond((float) status.queriesPerSecond());
-    Optional.ofNullable(status.bottleneck()).map(Bottleneck::operator).ifPresent(sample::setBottleneck);
+    Optional.ofNullable(status.bottleneck())
+        .map(Bottleneck::operator)
+        .ifPresent(sample::setBottleneck);
     for (OperatorStatus operator : status.operators()) {
       OperatorStatus.Load load = operator.load();
       if (load != null) {
@@ -78,7 +81,8 @@ final class Samples {
             .setStartTimeMillis(parts.getFirst().getStartTimeMillis())
             .setEndTimeMillis(parts.getLast().getEndTimeMillis())
             .setTier(tier)
-            .setWorkerCount(parts.stream().mapToInt(StoredSample::getWorkerCount).min().orElseThrow());
+            .setWorkerCount(
+                parts.stream().mapToInt(StoredSample::getWorkerCount).min().orElseThrow());
     parts.stream()
         .filter(StoredSample::hasLagMillis)
         .mapToLong(StoredSample::getLagMillis)
@@ -118,7 +122,9 @@ final class Samples {
     Map<String, LoadMeans> meansById = new LinkedHashMap<>();
     for (StoredSample part : parts) {
       for (StoredLoad load : part.getOperatorsList()) {
-        meansById.computeIfAbsent(load.getId(), LoadMeans::new).addLoad(load, getDurationMillis(part));
+        meansById
+            .computeIfAbsent(load.getId(), LoadMeans::new)
+            .addLoad(load, getDurationMillis(part));
       }
     }
     return meansById.values().stream().map(LoadMeans::getLoad).toList();
@@ -132,7 +138,8 @@ final class Samples {
       for (StoredHotKey key : part.getHotKeysList()) {
         StoredHotKey.Builder sum =
             keys.computeIfAbsent(
-                List.of(key.getStage(), key.getKey()), _ -> key.toBuilder().clearRecordsPerSecond());
+                List.of(key.getStage(), key.getKey()),
+                _ -> key.toBuilder().clearRecordsPerSecond());
         sum.setWorker(key.getWorker())
             .setRecordsPerSecond(
                 sum.getRecordsPerSecond()

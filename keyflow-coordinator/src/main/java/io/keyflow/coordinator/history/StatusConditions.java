@@ -1,20 +1,22 @@
 package io.keyflow.coordinator.history;
 
-import java.util.ArrayList;
+import static java.util.stream.Collectors.joining;
+
 import io.keyflow.coordinator.status.Bottleneck;
 import io.keyflow.coordinator.status.ClusterStatus;
 import io.keyflow.coordinator.status.CoordinatorStatus;
+import io.keyflow.coordinator.status.OperatorStatus;
+import io.keyflow.coordinator.status.WaitReason;
+import io.keyflow.coordinator.status.WorkerStatus;
+import java.util.ArrayList;
 import java.util.EnumMap;
 import java.util.EnumSet;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import io.keyflow.coordinator.status.OperatorStatus;
 import java.util.Set;
-import io.keyflow.coordinator.status.WaitReason;
-import io.keyflow.coordinator.status.WorkerStatus;
-import static java.util.stream.Collectors.joining;
+
 /** Finds the conditions that a status shows. */
 final class StatusConditions {
   private static final long MIN_OVERLOAD_LAG_MILLIS = 2000;
@@ -50,7 +52,10 @@ final class StatusConditions {
                 .formatted(coordinator.name(), coordinator.address());
         conditions.add(
             new Condition(
-                IncidentKind.COORDINATOR_UNAVAILABLE, coordinator.name(), cause, MIN_DURATION_MILLIS));
+                IncidentKind.COORDINATOR_UNAVAILABLE,
+                coordinator.name(),
+                cause,
+                MIN_DURATION_MILLIS));
       }
     }
     if (status.state() == ClusterStatus.State.SUSPENDED) {
@@ -62,8 +67,7 @@ final class StatusConditions {
         String cause =
             "%d key groups have no backup, so the loss of their worker needs a recovery from the store."
                 .formatted(status.unprotectedKeyGroupCount());
-        conditions.add(
-            new Condition(IncidentKind.BACKUPS_MISSING, "", cause, SETTLING_MILLIS));
+        conditions.add(new Condition(IncidentKind.BACKUPS_MISSING, "", cause, SETTLING_MILLIS));
       }
     }
     return conditions;

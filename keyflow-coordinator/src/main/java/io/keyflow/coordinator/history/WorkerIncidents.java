@@ -1,15 +1,16 @@
 package io.keyflow.coordinator.history;
 
-import java.util.ArrayList;
-import io.keyflow.protocol.id.AttemptId;
-import io.keyflow.protocol.metadata.ClusterMetadata;
 import io.keyflow.coordinator.health.HealthMonitor;
 import io.keyflow.coordinator.leader.LeaderContext;
-import java.util.List;
 import io.keyflow.coordinator.membership.Membership;
-import io.keyflow.runtime.SafeText;
-import io.keyflow.protocol.history.StoredIncident;
 import io.keyflow.coordinator.membership.WorkerSession;
+import io.keyflow.protocol.history.StoredIncident;
+import io.keyflow.protocol.id.AttemptId;
+import io.keyflow.protocol.metadata.ClusterMetadata;
+import io.keyflow.runtime.SafeText;
+import java.util.ArrayList;
+import java.util.List;
+
 /**
  * Records the members that are silent, lost, removed or drained, and the handoffs. These can be
  * over before the next status is sampled.
@@ -68,7 +69,8 @@ final class WorkerIncidents {
             new Condition(
                 IncidentKind.WORKER_PAUSED.name(),
                 suspect.getName(),
-                suspect.getName() + " sent no heartbeat: its process was paused, or its packets were lost.",
+                suspect.getName()
+                    + " sent no heartbeat: its process was paused, or its packets were lost.",
                 silenceMillis,
                 0,
                 0));
@@ -119,12 +121,14 @@ final class WorkerIncidents {
           IncidentKind.WORKER_REMOVED,
           worker,
           nowMillis,
-          "%s was removed: %s.".formatted(worker.getName(), cause.isEmpty() ? "it is unhealthy" : cause));
+          "%s was removed: %s."
+              .formatted(worker.getName(), cause.isEmpty() ? "it is unhealthy" : cause));
     }
   }
 
   /** An eviction replaces the cause of a worker that is already recorded as lost. */
-  private void recordAbsence(IncidentKind kind, WorkerSession worker, long startMillis, String cause) {
+  private void recordAbsence(
+      IncidentKind kind, WorkerSession worker, long startMillis, String cause) {
     List<StoredIncident> absences = listAbsences();
     for (StoredIncident absence : absences) {
       if (absence.getSubject().equals(worker.getName())) {
@@ -157,7 +161,8 @@ final class WorkerIncidents {
       StoredIncident.Builder updated = absence.toBuilder();
       if (liveNames.contains(absence.getSubject())
           || liveNames.size() >= absence.getWorkerCount()
-          || (liveNames.size() > 1 && nowMillis - absence.getStartTimeMillis() > MAX_ABSENCE_MILLIS)) {
+          || (liveNames.size() > 1
+              && nowMillis - absence.getStartTimeMillis() > MAX_ABSENCE_MILLIS)) {
         updated.setEndTimeMillis(nowMillis);
       }
       incidents.putIncident(updated);

@@ -1,4 +1,7 @@
-/** Records the load and the incidents in the replicated state. The entry point is {@link HistoryRecorder}. */
+/**
+ * Records the load and the incidents in the replicated state. The entry point is {@link
+ * HistoryRecorder}.
+ */
 @NullMarked
 package io.keyflow.coordinator.history;
 

@@ -7,8 +7,9 @@ import java.util.List;
 import java.util.stream.Stream;
 
 /**
- * Appends a command periodically, which is empty or carries the history. Ratis repairs a follower with an old disk only while the
- * leader writes, and only a write reveals that the leader's disk has stalled.
+ * Appends a command periodically, which is empty or carries the history. Ratis repairs a follower
+ * with an old disk only while the leader writes, and only a write reveals that the leader's disk
+ * has stalled.
  */
 public final class LogKeepAlive implements LeaderComponent {
   private static final Duration WRITE_INTERVAL = Duration.ofMillis(100);

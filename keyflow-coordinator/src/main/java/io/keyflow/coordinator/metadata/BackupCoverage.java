@@ -1,6 +1,5 @@
 package io.keyflow.coordinator.metadata;
 
-import java.util.function.Function;
 import io.keyflow.protocol.assignment.KeyGroupSets;
 import io.keyflow.protocol.control.ReplicationAcknowledgement.Backup;
 import io.keyflow.protocol.control.WorkerAssignment;
@@ -14,7 +13,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.function.UnaryOperator;
+import java.util.function.Function;
 
 /**
  * On how many machines besides its owner's the replicated checkpoint lists a backup of each key

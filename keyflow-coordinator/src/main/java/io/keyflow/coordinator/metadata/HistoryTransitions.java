@@ -1,18 +1,19 @@
 package io.keyflow.coordinator.metadata;
 
+import io.keyflow.protocol.history.HistoryUpdate;
+import io.keyflow.protocol.history.StoredHistory;
+import io.keyflow.protocol.history.StoredIncident;
+import io.keyflow.protocol.history.StoredSample;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.Deque;
-import io.keyflow.protocol.history.HistoryUpdate;
 import java.util.List;
 import java.util.Map;
-import io.keyflow.protocol.history.StoredHistory;
-import io.keyflow.protocol.history.StoredIncident;
-import io.keyflow.protocol.history.StoredSample;
 import java.util.TreeMap;
+
 /** Applies a {@link HistoryUpdate} as history.proto states. The leader merges the samples. */
 public final class HistoryTransitions {
   public static final int MAX_INCIDENT_BYTES = 128 << 10;

@@ -1,8 +1,8 @@
 package io.keyflow.coordinator.metadata;
 
-import io.keyflow.protocol.history.StoredHistory;
 import io.keyflow.coordinator.log.ReplicatedStateMachine;
 import io.keyflow.protocol.coordinators.CoordinatorConfiguration;
+import io.keyflow.protocol.history.StoredHistory;
 import io.keyflow.protocol.level.FeatureLevels;
 import io.keyflow.protocol.metadata.ClusterMetadata;
 import io.keyflow.protocol.metadata.MetadataCommand;

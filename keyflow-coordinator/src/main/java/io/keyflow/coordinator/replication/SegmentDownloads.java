@@ -1,6 +1,5 @@
 package io.keyflow.coordinator.replication;
 
-import java.util.Set;
 import io.keyflow.coordinator.leader.LeaderContext;
 import io.keyflow.coordinator.membership.Membership;
 import io.keyflow.coordinator.membership.WorkerSession;
@@ -16,6 +15,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -52,12 +52,16 @@ public final class SegmentDownloads {
     if (coverage == null || !listed.equals(listedCoverage) || coverageVersion != version) {
       listedCoverage = listed;
       coverageVersion = version;
-      coverage = new BackupCoverage(context.getMetadata(), holding -> selectDownloaded(holding.getBackupsList()));
+      coverage =
+          new BackupCoverage(
+              context.getMetadata(), holding -> selectDownloaded(holding.getBackupsList()));
     }
     return coverage;
   }
 
-  /** Like {@link #getCoverage()}, without the backups of which the holder or the owner has failed. */
+  /**
+   * Like {@link #getCoverage()}, without the backups of which the holder or the owner has failed.
+   */
   public BackupCoverage getCoverage(Set<Long> failedIncarnations) {
     return failedIncarnations.isEmpty()
         ? getCoverage()

@@ -1,9 +1,5 @@
 package io.keyflow.coordinator.session;
 
-import io.keyflow.coordinator.history.HistoryRecorder;
-import io.keyflow.coordinator.diagnosis.LoadDiagnosis;
-import io.keyflow.protocol.history.StoredHistory;
-import java.util.function.Supplier;
 import io.keyflow.coordinator.attempt.AttemptController;
 import io.keyflow.coordinator.attempt.RecoveryTracker;
 import io.keyflow.coordinator.balance.LoadMonitor;
@@ -13,6 +9,7 @@ import io.keyflow.coordinator.checkpoint.ClusterBootstrap;
 import io.keyflow.coordinator.control.ControlServer;
 import io.keyflow.coordinator.control.WorkerConnection;
 import io.keyflow.coordinator.deployment.DeploymentController;
+import io.keyflow.coordinator.diagnosis.LoadDiagnosis;
 import io.keyflow.coordinator.handoff.HandoffController;
 import io.keyflow.coordinator.health.CoordinatorReachability;
 import io.keyflow.coordinator.health.FollowerViews;
@@ -20,6 +17,7 @@ import io.keyflow.coordinator.health.HealthMonitor;
 import io.keyflow.coordinator.health.LeadershipTransfer;
 import io.keyflow.coordinator.health.SourceAccess;
 import io.keyflow.coordinator.held.HeldEventController;
+import io.keyflow.coordinator.history.HistoryRecorder;
 import io.keyflow.coordinator.leader.LeaderComponent;
 import io.keyflow.coordinator.leader.LeaderContext;
 import io.keyflow.coordinator.leader.LogKeepAlive;
@@ -46,6 +44,7 @@ import io.keyflow.coordinator.status.WaitReason;
 import io.keyflow.coordinator.store.StoreOwnership;
 import io.keyflow.protocol.control.WorkerMessage;
 import io.keyflow.protocol.control.WorkerReport;
+import io.keyflow.protocol.history.StoredHistory;
 import io.keyflow.protocol.metadata.ClusterMetadata;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -54,6 +53,7 @@ import java.util.EnumSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -141,9 +141,11 @@ public final class LeaderSession implements ControlServer.Listener {
             redundancy::isRestartSafe);
     var diagnosis = new LoadDiagnosis(context, membership, health);
     statusReporter =
-        new StatusReporter(context, membership, redundancy, load, health, tracker, checkpoints, diagnosis);
+        new StatusReporter(
+            context, membership, redundancy, load, health, tracker, checkpoints, diagnosis);
     history =
-        new HistoryRecorder(context, membership, health, deployments, storedHistory, this::getStatus);
+        new HistoryRecorder(
+            context, membership, health, deployments, storedHistory, this::getStatus);
 
     components.addAll(
         List.of(
@@ -236,7 +238,8 @@ public final class LeaderSession implements ControlServer.Listener {
   }
 
   public ClusterStatus getStatus() {
-    return statusReporter.createStatus(getWaitReasons(), deployments.findOpenStatus(), history.listOpenIncidents());
+    return statusReporter.createStatus(
+        getWaitReasons(), deployments.findOpenStatus(), history.listOpenIncidents());
   }
 
   public StoredHistory getHistory() {

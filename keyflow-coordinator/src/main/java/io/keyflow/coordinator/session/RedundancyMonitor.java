@@ -1,8 +1,5 @@
 package io.keyflow.coordinator.session;
 
-import java.util.stream.Collectors;
-import java.util.Set;
-import io.keyflow.coordinator.membership.WorkerSession;
 import io.keyflow.coordinator.health.FollowerViews;
 import io.keyflow.coordinator.leader.LeaderComponent;
 import io.keyflow.coordinator.leader.LeaderContext;
@@ -19,6 +16,8 @@ import io.keyflow.protocol.metadata.ClusterMetadata;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
 
 /** Determines whether a machine can be lost, and whether a rolling restart may continue. */
 final class RedundancyMonitor implements LeaderComponent {

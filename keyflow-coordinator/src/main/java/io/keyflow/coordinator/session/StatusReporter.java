@@ -1,13 +1,12 @@
 package io.keyflow.coordinator.session;
 
-import io.keyflow.coordinator.status.Incident;
-import io.keyflow.coordinator.history.IncidentKind;
-import io.keyflow.coordinator.diagnosis.LoadDiagnosis;
 import io.keyflow.coordinator.attempt.RecoveryTracker;
 import io.keyflow.coordinator.balance.LoadMonitor;
 import io.keyflow.coordinator.checkpoint.CheckpointController;
 import io.keyflow.coordinator.deployment.DeploymentStatus;
+import io.keyflow.coordinator.diagnosis.LoadDiagnosis;
 import io.keyflow.coordinator.health.HealthMonitor;
+import io.keyflow.coordinator.history.IncidentKind;
 import io.keyflow.coordinator.leader.LeaderContext;
 import io.keyflow.coordinator.membership.Membership;
 import io.keyflow.coordinator.membership.WorkerRates;
@@ -18,6 +17,7 @@ import io.keyflow.coordinator.source.InputBounds;
 import io.keyflow.coordinator.status.CheckpointKind;
 import io.keyflow.coordinator.status.ClusterStatus;
 import io.keyflow.coordinator.status.CoordinatorStatus;
+import io.keyflow.coordinator.status.Incident;
 import io.keyflow.coordinator.status.WaitReason;
 import io.keyflow.coordinator.status.WorkerStatus;
 import io.keyflow.coordinator.status.ZoneStatus;
@@ -95,7 +95,10 @@ final class StatusReporter {
     this.checkpoints = checkpoints;
   }
 
-  ClusterStatus createStatus(List<WaitReason> waitReasons, Optional<DeploymentStatus> deployment, List<Incident> incidents) {
+  ClusterStatus createStatus(
+      List<WaitReason> waitReasons,
+      Optional<DeploymentStatus> deployment,
+      List<Incident> incidents) {
     ClusterMetadata metadata = context.getMetadata();
     boolean hasCheckpoint = metadata.getCheckpointsCount() > 0;
     CompletedCheckpoint latest =
@@ -303,7 +306,12 @@ final class StatusReporter {
             .filter(_ -> worker.hasCurrentStatistics())
             .map(
                 key ->
-                    new WorkerStatus.HotKey(key.getStage(), key.getKey(), key.getTruncated(), key.getRecordFraction(), key.getRecordsPerSecond()))
+                    new WorkerStatus.HotKey(
+                        key.getStage(),
+                        key.getKey(),
+                        key.getTruncated(),
+                        key.getRecordFraction(),
+                        key.getRecordsPerSecond()))
             .toList());
   }
 

@@ -1,7 +1,8 @@
 package io.keyflow.coordinator.status;
 
-import org.jspecify.annotations.Nullable;
 import io.keyflow.runtime.SafeText;
+import org.jspecify.annotations.Nullable;
+
 /**
  * The operator that limits the job.
  *

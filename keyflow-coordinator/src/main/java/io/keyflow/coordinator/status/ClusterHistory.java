@@ -1,13 +1,14 @@
 package io.keyflow.coordinator.status;
 
-import java.math.BigDecimal;
-import java.util.Comparator;
-import java.util.List;
-import java.math.MathContext;
-import org.jspecify.annotations.Nullable;
 import io.keyflow.protocol.history.StoredHistory;
 import io.keyflow.protocol.history.StoredIncident;
 import io.keyflow.protocol.history.StoredSample;
+import java.math.BigDecimal;
+import java.math.MathContext;
+import java.util.Comparator;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
 /**
  * The recorded load and incidents of a time range, oldest first.
  *
@@ -52,11 +53,13 @@ public record ClusterHistory(long nowMs, List<Sample> samples, List<Incident> in
         nowMs,
         stored.getSamplesList().stream()
             .filter(
-                sample -> sample.getEndTimeMillis() > sinceMs && sample.getStartTimeMillis() < untilMs)
+                sample ->
+                    sample.getEndTimeMillis() > sinceMs && sample.getStartTimeMillis() < untilMs)
             .map(ClusterHistory::convertSample)
             .toList(),
         stored.getIncidentsList().stream()
-            .filter(incident -> !incident.hasEndTimeMillis() || incident.getEndTimeMillis() >= sinceMs)
+            .filter(
+                incident -> !incident.hasEndTimeMillis() || incident.getEndTimeMillis() >= sinceMs)
             .filter(incident -> incident.getStartTimeMillis() <= untilMs)
             .sorted(Comparator.comparingLong(StoredIncident::getStartTimeMillis))
             .map(Incident::fromStored)

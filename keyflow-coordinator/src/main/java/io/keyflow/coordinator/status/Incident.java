@@ -1,7 +1,8 @@
 package io.keyflow.coordinator.status;
 
-import org.jspecify.annotations.Nullable;
 import io.keyflow.protocol.history.StoredIncident;
+import org.jspecify.annotations.Nullable;
+
 /**
  * A period in which the job was impaired, or an event that can explain one.
  *

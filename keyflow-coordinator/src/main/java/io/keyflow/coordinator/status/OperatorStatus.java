@@ -2,6 +2,7 @@ package io.keyflow.coordinator.status;
 
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+
 /**
  * A source, a stage or a sink of the job.
  *

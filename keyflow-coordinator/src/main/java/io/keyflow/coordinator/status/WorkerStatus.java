@@ -67,5 +67,9 @@ public record WorkerStatus(
 
   /** A key, or its prefix if {@code truncated}, and its estimated share of the worker's events. */
   public record HotKey(
-      String stage, String key, boolean truncated, double recordFraction, double recordsPerSecond) {}
+      String stage,
+      String key,
+      boolean truncated,
+      double recordFraction,
+      double recordsPerSecond) {}
 }

@@ -1,15 +1,18 @@
 package io.keyflow.tests.simulation;
 
-import io.keyflow.coordinator.status.Bottleneck;
-import io.keyflow.coordinator.status.ClusterStatus;
-import java.time.Duration;
-import io.keyflow.coordinator.status.Incident;
-import io.keyflow.coordinator.status.OperatorStatus;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.provider.ValueSource;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.tuple;
+import static org.assertj.core.api.Assertions.within;
+
+import io.keyflow.coordinator.status.Bottleneck;
+import io.keyflow.coordinator.status.ClusterStatus;
+import io.keyflow.coordinator.status.Incident;
+import io.keyflow.coordinator.status.OperatorStatus;
+import java.time.Duration;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
 /** The status names the operator that limits the job, and its cause. */
 class BottleneckScenarioTest extends SimulationScenario {
   /** Saturates three tasks at the producer's usual rate. */
@@ -46,7 +49,11 @@ class BottleneckScenarioTest extends SimulationScenario {
   void namesTheSlowOperator(String id) {
     startJob();
 
-    cluster.getWorkers().forEach(worker -> worker.setRecordCost(id.split(":", 2)[1], HIGH_COST));
+    if (id.startsWith("source:")) {
+      getWorker(0).setSourceDelay(HIGH_COST);
+    } else {
+      cluster.getWorkers().forEach(worker -> worker.setRecordCost(id.split(":", 2)[1], HIGH_COST));
+    }
     runForSeconds(20);
 
     ClusterStatus status = driver.getStatus();

@@ -1,14 +1,17 @@
 package io.keyflow.tests.simulation;
 
-import io.keyflow.coordinator.status.ClusterHistory;
-import io.keyflow.coordinator.status.ClusterStatus;
-import java.time.Duration;
-import io.keyflow.coordinator.status.Incident;
-import java.util.stream.IntStream;
-import java.util.List;
-import org.junit.jupiter.api.Test;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.tuple;
+import static org.assertj.core.api.Assertions.within;
+
+import io.keyflow.coordinator.status.ClusterHistory;
+import io.keyflow.coordinator.status.ClusterStatus;
+import io.keyflow.coordinator.status.Incident;
+import java.time.Duration;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
 /** The history explains what has happened, also after its leader is gone. */
 class HistoryScenarioTest extends SimulationScenario {
   @Test
@@ -35,7 +38,8 @@ class HistoryScenarioTest extends SimulationScenario {
     assertThat(after.samples())
         .containsAll(before.samples().subList(0, before.samples().size() - 1))
         .anyMatch(sample -> "stage:groups".equals(sample.bottleneck()) && sample.lagMs() > 5000);
-    assertThat(listIncidents(after, "LEADER_CHANGE").getLast().startTimeMs()).isGreaterThan(endMillis);
+    assertThat(listIncidents(after, "LEADER_CHANGE").getLast().startTimeMs())
+        .isGreaterThan(endMillis);
   }
 
   @Test
@@ -65,7 +69,9 @@ class HistoryScenarioTest extends SimulationScenario {
     runForSeconds(70);
     long restartMillis = events.getWallMillis();
     IntStream.range(0, 3).forEach(cluster::startWorker);
-    cluster.getCoordinators().forEach(node -> cluster.startCoordinator(node.getProcess().getHost()));
+    cluster
+        .getCoordinators()
+        .forEach(node -> cluster.startCoordinator(node.getProcess().getHost()));
     driver.waitUntilServing(2);
     runForSeconds(10);
 
@@ -73,7 +79,8 @@ class HistoryScenarioTest extends SimulationScenario {
     assertThat(history.samples())
         .anyMatch(sample -> sample.endTimeMs() <= stopMillis)
         .anyMatch(sample -> sample.startTimeMs() >= restartMillis)
-        .allMatch(sample -> sample.endTimeMs() <= stopMillis || sample.startTimeMs() >= restartMillis);
+        .allMatch(
+            sample -> sample.endTimeMs() <= stopMillis || sample.startTimeMs() >= restartMillis);
     assertThat(listIncidents(history, "OVERLOAD").getFirst().endTimeMs())
         .isLessThanOrEqualTo(stopMillis);
     assertThat(driver.getStatus().health()).isEqualTo(ClusterStatus.Health.HEALTHY);
@@ -139,7 +146,9 @@ class HistoryScenarioTest extends SimulationScenario {
 
     cluster.getStore().getOutage().activateFor(Duration.ofSeconds(15));
     runForSeconds(25);
-    cluster.getWorkers().forEach(worker -> worker.getSourceOutage().activateFor(Duration.ofSeconds(6)));
+    cluster
+        .getWorkers()
+        .forEach(worker -> worker.getSourceOutage().activateFor(Duration.ofSeconds(6)));
     runForSeconds(10);
     driver.callLeader(leader -> leader.drainWorker(getWorker(2).getName()));
     driver.waitUntil(() -> "all incidents to end", () -> driver.getStatus().incidents().isEmpty());

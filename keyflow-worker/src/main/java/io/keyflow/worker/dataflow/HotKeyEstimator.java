@@ -1,15 +1,15 @@
 package io.keyflow.worker.dataflow;
 
+import io.keyflow.protocol.control.HotKey;
+import io.keyflow.worker.task.keyed.KeySample;
+import io.keyflow.worker.task.keyed.KeyedTask;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.Deque;
-import io.keyflow.worker.task.keyed.KeySample;
-import io.keyflow.worker.task.keyed.KeyedTask;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import io.keyflow.protocol.control.HotKey;
 
 /**
  * Finds the busiest keys of a worker in its tasks' key samples. The lower a task's rate, the more

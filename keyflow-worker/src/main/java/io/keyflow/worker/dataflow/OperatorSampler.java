@@ -1,14 +1,15 @@
 package io.keyflow.worker.dataflow;
 
-import java.util.ArrayList;
-import java.util.function.BooleanSupplier;
-import io.keyflow.worker.task.keyed.KeyedTask;
-import java.util.List;
-import java.util.function.LongSupplier;
 import io.keyflow.protocol.OperatorIds;
 import io.keyflow.protocol.control.OperatorStatistics;
-import io.keyflow.worker.task.source.SourceTask;
 import io.keyflow.worker.task.TaskActivity;
+import io.keyflow.worker.task.keyed.KeyedTask;
+import io.keyflow.worker.task.source.SourceTask;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.BooleanSupplier;
+import java.util.function.LongSupplier;
+
 /**
  * Measures the rates, the busy time and the backpressure of one source's or stage's tasks on this
  * worker, over the last seconds.
@@ -22,7 +23,8 @@ final class OperatorSampler {
   /** One task. {@code isAssigned} is false for a source task without a split. */
   record Task(TaskActivity activity, LongSupplier inputRecordCount, BooleanSupplier isAssigned) {}
 
-  private record Totals(long inputCount, long outputCount, long busyNanos, long backpressureNanos) {}
+  private record Totals(
+      long inputCount, long outputCount, long busyNanos, long backpressureNanos) {}
 
   private record Sample(long timeNanos, List<Totals> totalsByTask) {}
 

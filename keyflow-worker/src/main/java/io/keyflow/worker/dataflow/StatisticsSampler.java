@@ -1,8 +1,8 @@
 package io.keyflow.worker.dataflow;
 
-import io.keyflow.protocol.control.OperatorStatistics;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
+import io.keyflow.protocol.control.OperatorStatistics;
 import io.keyflow.protocol.control.WorkerStatistics;
 import io.keyflow.protocol.id.OwnershipEpoch;
 import io.keyflow.worker.task.keyed.KeyedTask;

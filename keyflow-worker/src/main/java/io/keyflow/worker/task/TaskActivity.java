@@ -1,8 +1,9 @@
 package io.keyflow.worker.task;
 
-import java.util.concurrent.atomic.AtomicLong;
 import io.keyflow.runtime.Clock;
 import io.keyflow.runtime.Stopwatch;
+import java.util.concurrent.atomic.AtomicLong;
+
 /**
  * How a task spends its time, and how many records it writes. The state changes at most twice per
  * step, and never per record.

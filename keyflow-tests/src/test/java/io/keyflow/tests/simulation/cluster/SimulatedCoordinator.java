@@ -1,8 +1,5 @@
 package io.keyflow.tests.simulation.cluster;
 
-import io.keyflow.coordinator.status.ClusterHistory;
-import java.util.concurrent.CompletableFuture;
-import io.keyflow.api.evolution.ConversionPlan.Member;
 import io.keyflow.api.JobBuilder;
 import io.keyflow.api.connector.Sink;
 import io.keyflow.api.connector.Source;
@@ -21,6 +18,7 @@ import io.keyflow.coordinator.metadata.MetadataStateMachine;
 import io.keyflow.coordinator.operation.CoordinatorOperations;
 import io.keyflow.coordinator.output.OutputPublisher;
 import io.keyflow.coordinator.output.RefusedOutput;
+import io.keyflow.coordinator.status.ClusterHistory;
 import io.keyflow.coordinator.warmup.LeaderWarmUp;
 import io.keyflow.protocol.NodeAddress;
 import io.keyflow.protocol.manifest.JobCode;
@@ -37,6 +35,7 @@ import java.io.IOException;
 import java.io.OutputStream;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 
 /**
  * One coordinator process: the production logic, output publisher and location table on the

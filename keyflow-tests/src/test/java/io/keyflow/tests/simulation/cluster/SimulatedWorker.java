@@ -1,6 +1,5 @@
 package io.keyflow.tests.simulation.cluster;
 
-import java.util.HashMap;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.keyflow.api.JobBuilder;
@@ -69,7 +68,8 @@ public final class SimulatedWorker {
   private final BackendReader probeReader;
   private final SimulatedQueryServer queryServer;
   private Duration recordCost = RECORD_COST;
-  private final Map<String, Duration> costsByOperator = new HashMap<>();
+  private Duration sourceDelay = Duration.ZERO;
+  private final Map<String, Duration> costsByStage = new HashMap<>();
   private final List<FaultPeriod> defectHangs = new ArrayList<>();
   private int loadedJobCount;
   private int heapExhaustionCount;
@@ -194,9 +194,17 @@ public final class SimulatedWorker {
     this.recordCost = recordCost;
   }
 
-  /** Sets the cost of a record in the one source or stage with this name. */
-  public void setRecordCost(String operatorName, Duration cost) {
-    costsByOperator.put(operatorName, cost);
+  /** Sets the cost of a record in one stage. */
+  public void setRecordCost(String stageName, Duration cost) {
+    costsByStage.put(stageName, cost);
+  }
+
+  /**
+   * Suspends the source for each record. A cost would advance only its clock, so that it would find
+   * its splits empty at a time for which nothing has been produced yet.
+   */
+  public void setSourceDelay(Duration delay) {
+    sourceDelay = delay;
   }
 
   /** Makes each client's read of an existing key occupy the query thread for {@code queryCost}. */
@@ -438,7 +446,9 @@ public final class SimulatedWorker {
                 event -> {
                   injectDefect(defect, Defect.SOURCE_FUNCTION_THROWS, Defect.SOURCE_FUNCTION_HANGS);
                   exhaustHeapIf(defect == Defect.SOURCE_FUNCTION_EXHAUSTS_HEAP);
-                  process.getClock().addTaskCost(costsByOperator.getOrDefault(CountingJob.SOURCE, Duration.ZERO));
+                  if (sourceDelay.isPositive()) {
+                    cluster.getEvents().runFor(sourceDelay);
+                  }
                   cluster.getProducer().getSourceFaults().injectFaults(event);
                 },
                 (stage, event) -> {
@@ -485,7 +495,10 @@ public final class SimulatedWorker {
   }
 
   private void injectEventFaults(String stage, InputEvent event) {
-    process.getClock().addTaskCost(slowdown.isActive() ? SLOW_RECORD_COST : costsByOperator.getOrDefault(stage, recordCost));
+    process
+        .getClock()
+        .addTaskCost(
+            slowdown.isActive() ? SLOW_RECORD_COST : costsByStage.getOrDefault(stage, recordCost));
     if (cluster.getEvents().getNowNanos() < everyCallHangsUntilNanos) {
       taskHang.activateFor(
           Duration.ofNanos(everyCallHangsUntilNanos - cluster.getEvents().getNowNanos()));

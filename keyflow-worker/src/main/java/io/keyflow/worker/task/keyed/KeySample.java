@@ -1,7 +1,9 @@
 package io.keyflow.worker.task.keyed;
 
-import io.keyflow.operators.record.RecordLayout;
 import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.keyflow.operators.record.RecordLayout;
+
 /**
  * The key of a sampled record. Its key group and its length distinguish long keys with one prefix.
  *

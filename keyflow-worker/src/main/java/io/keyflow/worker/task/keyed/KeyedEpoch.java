@@ -1,6 +1,5 @@
 package io.keyflow.worker.task.keyed;
 
-import io.keyflow.worker.task.TaskActivity;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.keyflow.operators.KeyedOperator;
@@ -20,6 +19,7 @@ import io.keyflow.worker.shuffle.RecordBatch;
 import io.keyflow.worker.shuffle.Watermark;
 import io.keyflow.worker.table.ReferenceTables;
 import io.keyflow.worker.task.OutputQuota;
+import io.keyflow.worker.task.TaskActivity;
 import io.keyflow.worker.task.TaskEpoch;
 import io.keyflow.worker.task.TaskOutput;
 import io.keyflow.worker.task.TaskSnapshot;

@@ -1,6 +1,5 @@
 package io.keyflow.worker.task.keyed;
 
-import io.keyflow.worker.task.TaskActivity;
 import static java.util.Objects.requireNonNull;
 
 import io.keyflow.api.graph.StageNode;
@@ -25,6 +24,7 @@ import io.keyflow.worker.task.FailureSettings;
 import io.keyflow.worker.task.HeldEventHandler;
 import io.keyflow.worker.task.HeldEventMessages;
 import io.keyflow.worker.task.MailboxTask;
+import io.keyflow.worker.task.TaskActivity;
 import io.keyflow.worker.task.TaskOutput;
 import java.time.Duration;
 import java.util.BitSet;

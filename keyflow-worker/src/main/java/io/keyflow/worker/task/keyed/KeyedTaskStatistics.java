@@ -1,6 +1,5 @@
 package io.keyflow.worker.task.keyed;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.keyflow.operators.held.HeldEvents;
 import io.keyflow.operators.record.RecordLayout;

@@ -1,6 +1,5 @@
 package io.keyflow.worker.task.source;
 
-import io.keyflow.worker.task.TaskActivity;
 import static java.util.Objects.requireNonNull;
 
 import io.keyflow.api.connector.ResumePosition;
@@ -22,6 +21,7 @@ import io.keyflow.worker.shuffle.SavePlan;
 import io.keyflow.worker.shuffle.Watermark;
 import io.keyflow.worker.table.ReferenceTables;
 import io.keyflow.worker.task.OutputQuota;
+import io.keyflow.worker.task.TaskActivity;
 import io.keyflow.worker.task.TaskEpoch;
 import io.keyflow.worker.task.TaskOutput;
 import io.keyflow.worker.task.TaskSnapshot;

@@ -1,6 +1,5 @@
 package io.keyflow.worker.task.source;
 
-import io.keyflow.worker.task.TaskActivity;
 import static java.util.Objects.requireNonNull;
 
 import io.keyflow.api.connector.Source;
@@ -22,6 +21,7 @@ import io.keyflow.worker.table.ReferenceTables;
 import io.keyflow.worker.task.HeldEventHandler;
 import io.keyflow.worker.task.MailboxTask;
 import io.keyflow.worker.task.SourceConfig;
+import io.keyflow.worker.task.TaskActivity;
 import io.keyflow.worker.task.TaskEpoch;
 import io.keyflow.worker.task.TaskListener;
 import java.io.IOException;
