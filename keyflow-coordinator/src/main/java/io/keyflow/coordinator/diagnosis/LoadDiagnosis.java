@@ -93,7 +93,7 @@ public final class LoadDiagnosis implements LeaderComponent {
     Map<String, OperatorStatus.Load> sinkLoads = new HashMap<>();
     metersBySink.forEach(
         (sink, meter) ->
-            sinkLoads.computeIfAbsent(sink, _ -> meter.getLoad(context.getNowNanos())));
+            meter.getLoad(context.getNowNanos()).ifPresent(load -> sinkLoads.put(sink, load)));
     List<OperatorStatus> operators =
         graph.map(job -> OperatorGraph.listOperators(job, workers, sinkLoads)).orElse(List.of());
     return new Result(

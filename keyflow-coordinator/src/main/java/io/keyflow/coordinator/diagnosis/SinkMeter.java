@@ -4,8 +4,8 @@ import io.keyflow.coordinator.status.OperatorStatus;
 import io.keyflow.runtime.Stopwatch;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.Optional;
 import java.util.concurrent.TimeUnit;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Measures one sink by its output in the replicated state: a record enters when its checkpoint is
@@ -48,26 +48,27 @@ final class SinkMeter {
     }
   }
 
-  /** Returns null until there are two samples. */
-  OperatorStatus.@Nullable Load getLoad(long nowNanos) {
+  /** Returns empty until there are two samples. */
+  Optional<OperatorStatus.Load> getLoad(long nowNanos) {
     if (samples.size() < 2) {
-      return null;
+      return Optional.empty();
     }
     Sample start = samples.getFirst();
     Sample end = samples.getLast();
     double elapsedNanos = (double) (end.timeNanos() - start.timeNanos());
     double busyRatio = (end.busyNanos() - start.busyNanos()) / elapsedNanos;
-    return new OperatorStatus.Load(
-        1e9 * (end.savedCount() - start.savedCount()) / elapsedNanos,
-        1e9 * (end.publishedCount() - start.publishedCount()) / elapsedNanos,
-        1,
-        busyRatio,
-        busyRatio,
-        null,
-        0,
-        0,
-        unpublished.isEmpty()
-            ? 0
-            : TimeUnit.NANOSECONDS.toMillis(nowNanos - unpublished.getFirst().savedNanos()));
+    return Optional.of(
+        new OperatorStatus.Load(
+            1e9 * (end.savedCount() - start.savedCount()) / elapsedNanos,
+            1e9 * (end.publishedCount() - start.publishedCount()) / elapsedNanos,
+            1,
+            busyRatio,
+            busyRatio,
+            null,
+            0,
+            0,
+            unpublished.isEmpty()
+                ? 0
+                : TimeUnit.NANOSECONDS.toMillis(nowNanos - unpublished.getFirst().savedNanos())));
   }
 }

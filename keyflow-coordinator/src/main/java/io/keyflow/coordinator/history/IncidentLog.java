@@ -6,6 +6,7 @@ import io.keyflow.protocol.history.StoredIncident;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
@@ -84,7 +85,7 @@ final class IncidentLog {
     }
     StoredIncident updated = incident.setCause(limitCause(incident.getCause())).build();
     inheritedIds.remove(updated.getId());
-    if (!updated.equals(recentById.put(updated.getId(), updated))) {
+    if (!Objects.equals(recentById.put(updated.getId(), updated), updated)) {
       unwrittenIds.add(updated.getId());
     }
   }
@@ -133,7 +134,7 @@ final class IncidentLog {
 
   void markWritten(List<StoredIncident> written) {
     for (StoredIncident incident : written) {
-      if (incident.equals(recentById.get(incident.getId()))) {
+      if (Objects.equals(recentById.get(incident.getId()), incident)) {
         unwrittenIds.remove(incident.getId());
       }
     }

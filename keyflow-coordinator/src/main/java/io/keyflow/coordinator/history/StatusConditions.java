@@ -16,6 +16,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.stream.Stream;
 
 /** Finds the conditions that a status shows. */
 final class StatusConditions {
@@ -163,8 +164,8 @@ final class StatusConditions {
     }
     boolean hasBackpressure =
         status.operators().stream()
-            .map(OperatorStatus::load)
-            .anyMatch(load -> load != null && load.maxBackpressureRatio() >= 0.5);
+            .flatMap(operator -> Stream.ofNullable(operator.load()))
+            .anyMatch(load -> load.maxBackpressureRatio() >= 0.5);
     return hasBackpressure
         ? "Tasks waited for credit while no stage was saturated. Check the network between the workers."
         : "No source or stage was saturated. Check how fast the source's system delivers records.";

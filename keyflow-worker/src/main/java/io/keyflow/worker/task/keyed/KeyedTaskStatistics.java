@@ -1,6 +1,5 @@
 package io.keyflow.worker.task.keyed;
 
-
 import io.keyflow.operators.held.HeldEvents;
 import io.keyflow.operators.record.RecordLayout;
 import io.keyflow.protocol.control.ColdStateStatistics;
