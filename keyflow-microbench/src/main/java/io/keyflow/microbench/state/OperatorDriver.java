@@ -180,10 +180,14 @@ final class OperatorDriver implements AutoCloseable {
   }
 
   static <O> OperatorOutput<O> createOutput() {
+    return createOutput(() -> { throw new IllegalStateException("The workload has unexpected output"); });
+  }
+
+  static <O> OperatorOutput<O> createOutput(Runnable outputListener) {
     return new OperatorOutput<O>() {
       @Override
       public void emit(O value, RecordMetadata metadata) {
-        throw new IllegalStateException("No workload has output");
+        outputListener.run();
       }
 
       @Override
