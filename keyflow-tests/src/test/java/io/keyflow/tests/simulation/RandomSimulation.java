@@ -46,6 +46,12 @@ public record RandomSimulation(long seed, int workerCount) {
    */
   public static final long FIRST_INDEX_SEED = 3_000_000_000L;
 
+  /**
+   * From this seed on, a billion runs have windows and joins, half of them deployments, and a
+   * quarter cold keys.
+   */
+  public static final long FIRST_WINDOW_SEED = 5_000_000_000L;
+
   private static final Duration FAULT_PERIOD = Duration.ofSeconds(10);
 
   /** What one or several runs have exercised. */
@@ -168,7 +174,14 @@ public record RandomSimulation(long seed, int workerCount) {
     }
   }
 
+  private boolean hasWindows() {
+    return seed / 1_000_000_000 == FIRST_WINDOW_SEED / 1_000_000_000;
+  }
+
   private boolean hasDeployments() {
+    if (hasWindows()) {
+      return seed / 2 % 2 == 0;
+    }
     if (hasIndexes()) {
       return seed % 4 != 0;
     }
@@ -176,6 +189,9 @@ public record RandomSimulation(long seed, int workerCount) {
   }
 
   private boolean hasColdKeys() {
+    if (hasWindows()) {
+      return seed / 4 % 4 == 2;
+    }
     if (hasIndexes()) {
       return seed / 4 % 3 == 2;
     }
@@ -238,7 +254,7 @@ public record RandomSimulation(long seed, int workerCount) {
         workerCount == 0 ? events.drawElement(List.of(1, 2, 3, 3, 4, 4, 5, 7)) : workerCount,
         random.nextInt(1, 4),
         random.nextInt(1, Math.max(5, workerCount)),
-        new JobShape(
+        hasWindows() ? JobShape.ofWindows() : new JobShape(
             random.nextBoolean(),
             random.nextBoolean(),
             random.nextBoolean(),

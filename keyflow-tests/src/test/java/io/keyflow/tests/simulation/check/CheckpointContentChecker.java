@@ -22,6 +22,7 @@ import io.keyflow.tests.simulation.workload.InputEvent;
 import io.keyflow.tests.simulation.workload.InputProducer;
 import io.keyflow.tests.simulation.workload.TimeoutStages;
 import io.keyflow.tests.simulation.workload.Totals;
+import io.keyflow.tests.simulation.workload.WindowStages;
 import io.keyflow.testsupport.runtime.EventQueue;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -77,7 +78,7 @@ record CheckpointContentChecker(
             manifest, name -> readEntries(reader, schema.findStage(name).orElseThrow()));
       }
       for (StageSchema stage : schema.stages()) {
-        if (IndexChecker.ownsStage(stage.name())) {
+        if (IndexChecker.ownsStage(stage.name()) || stage.name().startsWith(WindowStages.STAGE_PREFIX)) {
           continue;
         }
         if (stage.name().equals(TimeoutStages.TIMEOUT_STAGE)
@@ -168,7 +169,7 @@ record CheckpointContentChecker(
   }
 
   /** Returns the keys, timers and held events of a stage, as {@link StateExporter} renders them. */
-  private static List<JsonNode> readEntries(CheckpointReader reader, StageSchema stage)
+  static List<JsonNode> readEntries(CheckpointReader reader, StageSchema stage)
       throws IOException {
     StateExporter exporter = new StateExporter(stage, 0);
     Map<Integer, DetachedKeyGroup> keyGroups = new TreeMap<>();

@@ -3,6 +3,7 @@ package io.keyflow.tests.simulation.cluster;
 import io.keyflow.coordinator.metadata.MetadataQueries;
 import io.keyflow.coordinator.operation.CoordinatorOperations;
 import io.keyflow.coordinator.status.ClusterStatus;
+import io.keyflow.tests.simulation.check.WindowChecker;
 import io.keyflow.tests.simulation.workload.InputEvent;
 import io.keyflow.tests.simulation.workload.InputProducer;
 import io.keyflow.testsupport.runtime.EventQueue;
@@ -99,5 +100,14 @@ public record ClusterDriver(SimulatedCluster cluster) {
     waitUntil(
         () -> "the output of the audit stage",
         cluster.getDeploymentChecker()::isAuditOutputComplete);
+    if (cluster.getSpec().job().hasWindows()) {
+      waitUntil(
+          () -> "a checkpoint without open windows and joins",
+          () -> {
+            cluster.getEvents().runFor(Duration.ofSeconds(1));
+            return WindowChecker.checkIfFinished(
+                cluster.getStore().createFaultFreeView(), MetadataQueries.getDurableCheckpoint(cluster.getMetadata()));
+          });
+    }
   }
 }

@@ -116,6 +116,9 @@ public record CountingJob(
       IndexedStages.addCountIndex(keys, revision, TOTALS);
       IndexedStages.addTrackingStage(events, revision, trueClock);
     }
+    if (shape.hasWindows()) {
+      WindowStages.addStages(events);
+    }
     if (revision.audit() == JobRevision.Audit.LAST) {
       AuditStage.addStage(events, revision);
     }

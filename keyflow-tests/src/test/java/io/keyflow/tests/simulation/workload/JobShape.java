@@ -12,7 +12,8 @@ public record JobShape(
     boolean hasIndexes,
     StartingOffsets startingOffsets,
     boolean isBounded,
-    boolean hasSideOutput) {
+    boolean hasSideOutput,
+    boolean hasWindows) {
   public static final JobShape ALL_FEATURES = new JobShape(true, true, true);
 
   /** Creates a job without the {@link TimeoutStages}. */
@@ -40,12 +41,18 @@ public record JobShape(
         hasIndexes,
         StartingOffsets.earliest(),
         false,
+        false,
         false);
   }
 
   /** Returns a job with both counting stages, whose sink and second stage read a side output. */
   public static JobShape ofInput(StartingOffsets startingOffsets, boolean isBounded) {
-    return new JobShape(true, true, true, false, false, startingOffsets, isBounded, true);
+    return new JobShape(true, true, true, false, false, startingOffsets, isBounded, true, false);
+  }
+
+  /** Returns a job with event time and the {@link WindowStages}. */
+  public static JobShape ofWindows() {
+    return new JobShape(false, true, true, false, false, StartingOffsets.earliest(), false, false, true);
   }
 
   /** Returns the names of the counting stages, which are also the view names. */
