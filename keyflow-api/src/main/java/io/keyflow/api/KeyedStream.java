@@ -29,17 +29,23 @@ public final class KeyedStream<T> {
   private final Codec<T> codec;
   private final @Nullable String inputName;
   private final boolean isEncoded;
+  private final @Nullable OutputTag<T> lateTag;
 
   KeyedStream(Partitioning<?> partitioning, Codec<T> codec) {
-    this(partitioning, codec, null, false);
+    this(partitioning, codec, null, false, null);
   }
 
   private KeyedStream(
-      Partitioning<?> partitioning, Codec<T> codec, @Nullable String inputName, boolean isEncoded) {
+      Partitioning<?> partitioning,
+      Codec<T> codec,
+      @Nullable String inputName,
+      boolean isEncoded,
+      @Nullable OutputTag<T> lateTag) {
     this.partitioning = partitioning;
     this.codec = codec;
     this.inputName = inputName;
     this.isEncoded = isEncoded;
+    this.lateTag = lateTag;
   }
 
   /**
@@ -54,7 +60,16 @@ public final class KeyedStream<T> {
           "The input name is '%s', expected 1 to 64 letters, digits and the characters ._-"
               .formatted(name));
     }
-    return new KeyedStream<>(partitioning, codec, name, isEncoded);
+    return new KeyedStream<>(partitioning, codec, name, isEncoded, lateTag);
+  }
+
+  /**
+   * Makes the window or join stage that reads these events write the late ones to its side output
+   * {@code tag}, instead of rejecting or dropping them.
+   */
+  public KeyedStream<T> sideOutputLateData(OutputTag<T> tag) {
+    return new KeyedStream<>(
+        partitioning, codec, inputName, isEncoded, requireNonNull(tag, "tag must not be null"));
   }
 
   /**
@@ -62,13 +77,17 @@ public final class KeyedStream<T> {
    * few or none of their fields.
    */
   public KeyedStream<EncodedEvent<T>> withoutDecoding() {
-    return new KeyedStream<>(partitioning, EncodedEvent.createInputCodec(codec), inputName, true);
+    if (lateTag != null) {
+      throw new IllegalArgumentException("Call withoutDecoding before sideOutputLateData.");
+    }
+    return new KeyedStream<>(
+        partitioning, EncodedEvent.createInputCodec(codec), inputName, true, null);
   }
 
   /** Calls {@code function} for each event and timer. */
   public <O> Stage<O> process(String name, KeyedFunction<T, O> function) {
     var stage = new Stage<O>(partitioning.stream().job, name, function);
-    stage.addInput(partitioning, codec, function, inputName);
+    stage.addInput(partitioning, codec, function, inputName, lateTag);
     return stage;
   }
 
@@ -78,8 +97,13 @@ public final class KeyedStream<T> {
   public <U, O> Stage<O> processWith(
       String name, KeyedStream<U> second, TwoInputKeyedFunction<T, U, O> function) {
     var stage = new Stage<O>(partitioning.stream().job, name, function);
-    stage.addInput(partitioning, codec, function::processFirst, inputName);
-    stage.addInput(second.partitioning, second.codec, function::processSecond, second.inputName);
+    stage.addInput(partitioning, codec, function::processFirst, inputName, lateTag);
+    stage.addInput(
+        second.partitioning,
+        second.codec,
+        function::processSecond,
+        second.inputName,
+        second.lateTag);
     return stage;
   }
 

@@ -45,6 +45,7 @@ public final class Stage<O> extends EventStream<O> {
   private final TimerFunction<O> timerFunction;
   private final List<StageInput<?, O>> inputs = new ArrayList<>();
   private final List<List<StreamOrigin<?, ?>>> originsByInput = new ArrayList<>();
+  private final List<@Nullable OutputTag<?>> lateTagsByInput = new ArrayList<>();
   private final List<StateDescriptor> states = new ArrayList<>();
   private final List<View<?>> views = new ArrayList<>();
   private final List<Edge<O, ?>> outputs = new ArrayList<>();
@@ -216,7 +217,13 @@ public final class Stage<O> extends EventStream<O> {
       Partitioning<?> partitioning,
       Codec<I> codec,
       KeyedFunction<I, O> function,
-      @Nullable String inputName) {
+      @Nullable String inputName,
+      @Nullable OutputTag<I> lateTag) {
+    if (lateTag != null && !(timerFunction instanceof BuiltInFunction)) {
+      throw new IllegalArgumentException(
+          "Stage '%s' is no window or join stage. Remove sideOutputLateData.".formatted(name));
+    }
+    lateTagsByInput.add(lateTag);
     if (inputName != null && inputs.stream().anyMatch(input -> inputName.equals(input.name()))) {
       throw new IllegalArgumentException(
           "Stage '%s' has two inputs named '%s'".formatted(name, inputName));
@@ -243,7 +250,7 @@ public final class Stage<O> extends EventStream<O> {
         if (function.requiresEventTime()) {
           requireEventTime(listSources(originsByInput.get(index)));
         }
-        function.setOrigins(index, guardedInputs.getLast().origins());
+        function.connectInput(index, guardedInputs.getLast().origins(), checkLateTag(index));
       }
     }
     List<StateDescriptor> allStates = new ArrayList<>(states);
@@ -293,6 +300,16 @@ public final class Stage<O> extends EventStream<O> {
           "View '%s' reads undeclared state '%s'. Call withState first."
               .formatted(viewName, descriptor.name()));
     }
+  }
+
+  private @Nullable OutputTag<?> checkLateTag(int inputIndex) {
+    OutputTag<?> tag = lateTagsByInput.get(inputIndex);
+    if (tag != null && !SideOutput.listConsumedTags(outputs).contains(tag.getName())) {
+      throw new IllegalArgumentException(
+          "The late events of stage '%s' would be lost, because nothing reads %s. Pass its getSideOutput to a stage or a sink."
+              .formatted(name, tag));
+    }
+    return tag;
   }
 
   private void requireEventTime(List<SourceStream<?>> sources) {

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.keyflow.api.FailurePolicy;
 import io.keyflow.api.Job;
 import io.keyflow.api.JobBuilder;
+import io.keyflow.api.OutputTag;
 import io.keyflow.api.Stage;
 import io.keyflow.api.codec.Codecs;
 import io.keyflow.api.evolution.JobComparison;
@@ -203,7 +204,51 @@ class WindowStageTest {
   }
 
   @Test
+  void writesLateEventsToTheirSideOutputs() {
+    var windowTag = new OutputTag<>("window", TimedEvent.class);
+    var rightTag = new OutputTag<>("right", TimedEvent.class);
+    Job job =
+        builder -> {
+          Stage<?> windows =
+              TimedEvent.readKeyed(builder, "events")
+                  .sideOutputLateData(windowTag)
+                  .aggregateWindows(
+                      "counts", SLIDING, Codecs.LONG, () -> 0L, (count, _) -> count + 1, Long::sum);
+          Stage<?> join =
+              TimedEvent.readKeyed(builder, "left")
+                  .join(TimedEvent.readKeyed(builder, "right").sideOutputLateData(rightTag))
+                  .window(SLIDING)
+                  .apply("pairs", (left, _) -> left);
+          TimedEvent.writeWithTimestamps(
+              windows
+                  .getSideOutput(windowTag)
+                  .mergeWith(join.getSideOutput(rightTag))
+                  .map(event -> "event " + event.id()));
+        };
+    try (var harness = new JobHarness(job)) {
+      harness.advanceWatermark(100);
+      sendEvents(harness, "events", 1, 101);
+      sendEvents(harness, "left", 2);
+      sendEvents(harness, "right", 3);
+      assertThat(TimedEvent.listOutput(harness))
+          .containsExactly("event 1 at 1 late", "event 3 at 3 late");
+      assertThat(TimedEvent.listRejectedEvents(harness))
+          .containsExactly(new TimedEvent("k", 2, 2).toJson());
+    }
+  }
+
+  @Test
   void refusesIncompleteDefinitions() {
+    var tag = new OutputTag<>("late", TimedEvent.class);
+    assertRefused(
+        job ->
+            TimedEvent.readKeyed(job, "a")
+                .sideOutputLateData(tag)
+                .aggregateWindows("s", SLIDING, Codecs.LONG, () -> 0L, (count, _) -> count),
+        "nothing reads OutputTag(late)");
+    assertRefused(
+        job -> TimedEvent.readKeyed(job, "a").sideOutputLateData(tag).process("s", (_, _) -> {}),
+        "no window or join stage");
     assertRefused(
         job ->
             TimedEvent.readKeyed(job, "a")

@@ -138,7 +138,7 @@ final class FixedWindowFunction<T, A> extends WindowFunction<T, A> {
     for (; start > time - grid.sizeMillis(); start -= grid.slideMillis()) {
       long end = start + grid.sizeMillis();
       if (Timestamps.addSaturated(end - 1, lateEvents.getAllowedLatenessMillis()) <= watermark) {
-        lateEvents.refuseEvent(context, "is not counted in windows that end by " + end);
+        lateEvents.refuseEvent(event, context, "is not counted in windows that end by " + end);
         return;
       }
       addToWholeWindow(event, start, context);

@@ -3,6 +3,7 @@ package io.keyflow.api.builtin;
 import static io.keyflow.api.time.TimeDomain.EVENT_TIME;
 import static java.util.Objects.requireNonNull;
 
+import io.keyflow.api.OutputTag;
 import io.keyflow.api.codec.Codec;
 import io.keyflow.api.codec.Codecs;
 import io.keyflow.api.function.KeyedContext;
@@ -21,6 +22,7 @@ import io.keyflow.api.time.TimeDomain;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Interval and window joins. Each input's events are kept in time order, and an arriving event is
@@ -131,8 +133,8 @@ public final class JoinFunction<L, R, O>
   }
 
   @Override
-  public void setOrigins(int inputIndex, InputOrigins origins) {
-    (inputIndex == 0 ? left.lateEvents() : right.lateEvents()).setOrigins(origins);
+  public void connectInput(int inputIndex, InputOrigins origins, @Nullable OutputTag<?> lateTag) {
+    (inputIndex == 0 ? left.lateEvents() : right.lateEvents()).connectInput(origins, lateTag);
   }
 
   @Override
@@ -184,7 +186,8 @@ public final class JoinFunction<L, R, O>
     long timestamp = context.getTimestamp();
     long horizon = getHorizon(context);
     if (condition.isLate(timestamp, horizon)) {
-      side.lateEvents().refuseEvent(context, "is not joined with all events that it may match");
+      side.lateEvents()
+          .refuseEvent(event, context, "is not joined with all events that it may match");
       if (condition.isExcluded(timestamp, horizon)) {
         return;
       }

@@ -154,7 +154,7 @@ final class SessionWindowFunction<T, A> extends WindowFunction<T, A> {
     List<Session<A>> overlapped = listOverlappedSessions(start, end, previous, context);
     long watermark = getWatermark(context);
     if (start <= watermark && isLate(start, overlapped, watermark)) {
-      lateEvents.refuseEvent(context, "may belong to a closed session");
+      lateEvents.refuseEvent(event, context, "may belong to a closed session");
       return;
     }
     A aggregate = null;

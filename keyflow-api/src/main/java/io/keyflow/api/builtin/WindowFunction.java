@@ -2,6 +2,7 @@ package io.keyflow.api.builtin;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import io.keyflow.api.OutputTag;
 import io.keyflow.api.function.KeyedContext;
 import io.keyflow.api.function.KeyedFunction;
 import io.keyflow.api.graph.InputOrigins;
@@ -56,8 +57,9 @@ public abstract sealed class WindowFunction<T, A>
   }
 
   @Override
-  public final void setOrigins(int inputIndex, InputOrigins origins) {
-    lateEvents.setOrigins(origins);
+  public final void connectInput(
+      int inputIndex, InputOrigins origins, @Nullable OutputTag<?> lateTag) {
+    lateEvents.connectInput(origins, lateTag);
   }
 
   /**

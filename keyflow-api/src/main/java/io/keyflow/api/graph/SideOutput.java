@@ -1,6 +1,7 @@
 package io.keyflow.api.graph;
 
 import io.keyflow.api.OutputTag;
+import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
@@ -47,8 +48,8 @@ public record SideOutput(String tagName, Object value) {
   }
 
   /** Returns the names of the side outputs of {@code stage} that lead to a stage or a sink. */
-  public static Set<String> listConsumedTags(StageNode<?> stage) {
-    return stage.outputs().stream()
+  public static Set<String> listConsumedTags(List<? extends Edge<?, ?>> edges) {
+    return edges.stream()
         .filter(SideOutput::isSideEdge)
         .map(edge -> ((Selector<?, ?>) edge.transform()).tagName())
         .collect(Collectors.toSet());

@@ -180,7 +180,10 @@ final class OperatorDriver implements AutoCloseable {
   }
 
   static <O> OperatorOutput<O> createOutput() {
-    return createOutput(() -> { throw new IllegalStateException("The workload has unexpected output"); });
+    return createOutput(
+        () -> {
+          throw new IllegalStateException("The workload has unexpected output");
+        });
   }
 
   static <O> OperatorOutput<O> createOutput(Runnable outputListener) {

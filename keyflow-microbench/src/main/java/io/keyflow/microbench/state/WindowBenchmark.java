@@ -113,7 +113,11 @@ public final class WindowBenchmark {
       cpuNanos += getCpuNanos();
       System.out.printf(
           "%s: %.2f us per event, %d outputs, at most %d MB and %d timers%n",
-          scenario, cpuNanos / 1e3 / eventCount, outputCount, maxStateBytes / 1_000_000, maxTimerCount);
+          scenario,
+          cpuNanos / 1e3 / eventCount,
+          outputCount,
+          maxStateBytes / 1_000_000,
+          maxTimerCount);
     }
   }
 
@@ -192,7 +196,8 @@ public final class WindowBenchmark {
       case SLIDING_WITHOUT_MERGER -> countWithoutMerger(events, sliding);
       case SLIDING -> countEvents(events, sliding);
       case SESSION -> countEvents(events, Windows.ofSession(ofSeconds(5)));
-      case PROCESSING_TIME -> countEvents(events, tumbling.withTimeDomain(TimeDomain.PROCESSING_TIME));
+      case PROCESSING_TIME ->
+          countEvents(events, tumbling.withTimeDomain(TimeDomain.PROCESSING_TIME));
       case WINDOW_JOIN -> events.join(events).window(tumbling).apply("stage", Long::sum);
       case INTERVAL_JOIN -> joinEvents(events, ofSeconds(5));
       case BUFFERED_JOIN -> joinEvents(events, ofMillis(2));
@@ -201,7 +206,8 @@ public final class WindowBenchmark {
   }
 
   private static Stage<?> countWithoutMerger(KeyedStream<Long> events, Windows windows) {
-    return events.aggregateWindows("stage", windows, Codecs.LONG, () -> 0L, (count, _) -> count + 1);
+    return events.aggregateWindows(
+        "stage", windows, Codecs.LONG, () -> 0L, (count, _) -> count + 1);
   }
 
   private static Stage<?> countEvents(KeyedStream<Long> events, Windows windows) {

@@ -65,7 +65,7 @@ public final class FunctionContext<O> implements StageContext<O> {
       CallGuard guard,
       CurrentEvent event,
       RecordMetadata metadata) {
-    this.consumedTags = SideOutput.listConsumedTags(stage);
+    this.consumedTags = SideOutput.listConsumedTags(stage.outputs());
     this.slots = slots;
     this.inputNames = inputs.getInputNames();
     this.inputSchemas = inputs.encodeSchemas();

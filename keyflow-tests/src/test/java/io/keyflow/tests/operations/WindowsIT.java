@@ -62,7 +62,9 @@ class WindowsIT {
     public void define(JobBuilder job) {
       EventStream<Event> events =
           job.readJson("events", Event.class)
-              .withEventTime(EventTime.of(Event::time, ofMillis(DISORDER_MILLIS)).withIdleTimeout(Duration.ofHours(1)))
+              .withEventTime(
+                  EventTime.of(Event::time, ofMillis(DISORDER_MILLIS))
+                      .withIdleTimeout(Duration.ofHours(1)))
               .filter(event -> event.id() > 0);
       KeyedStream<Long> ids = events.keyBy(Event::key, Long.class, Event::id);
       Windows sliding = Windows.ofSliding(ofMillis(SIZE_MILLIS), ofMillis(SLIDE_MILLIS));
@@ -76,24 +78,44 @@ class WindowsIT {
       KeyedStream<Event> right = events.keyBy(Event.class, Event::key);
       List.of(
               formatResults("sliding", sums),
-              formatResults("chained", sumValues("chained", sums.keyBy(_ -> "all", Long.class, WindowResult::value), tumbling)),
-              formatResults("session", sumValues("session", ids, Windows.ofSession(ofMillis(gapMillis)))),
-              formatResults("processing", sumValues("processing", ids, tumbling.withTimeDomain(TimeDomain.PROCESSING_TIME))),
+              formatResults(
+                  "chained",
+                  sumValues(
+                      "chained",
+                      sums.keyBy(_ -> "all", Long.class, WindowResult::value),
+                      tumbling)),
+              formatResults(
+                  "session", sumValues("session", ids, Windows.ofSession(ofMillis(gapMillis)))),
+              formatResults(
+                  "processing",
+                  sumValues(
+                      "processing", ids, tumbling.withTimeDomain(TimeDomain.PROCESSING_TIME))),
               left.intervalJoin(right)
                   .between(ofMillis(-JOIN_MILLIS), ofMillis(JOIN_MILLIS))
-                  .apply("interval", (first, second) -> "interval " + first.id() + " " + second.id()),
+                  .apply(
+                      "interval", (first, second) -> "interval " + first.id() + " " + second.id()),
               left.join(right)
                   .window(tumbling)
                   .apply("join", (first, second) -> "join " + first.id() + " " + second.id()))
           .forEach(lines -> lines.writeJson("results", String.class, line -> line));
     }
 
-    private static EventStream<WindowResult<Long>> sumValues(String name, KeyedStream<Long> values, Windows windows) {
+    private static EventStream<WindowResult<Long>> sumValues(
+        String name, KeyedStream<Long> values, Windows windows) {
       return values.aggregateWindows(name, windows, Codecs.LONG, () -> 0L, Long::sum, Long::sum);
     }
 
-    private static EventStream<String> formatResults(String name, EventStream<WindowResult<Long>> results) {
-      return results.map(result -> "%s %s %d %d %d".formatted(name, result.key(), result.windowStart(), result.windowEnd(), result.value()));
+    private static EventStream<String> formatResults(
+        String name, EventStream<WindowResult<Long>> results) {
+      return results.map(
+          result ->
+              "%s %s %d %d %d"
+                  .formatted(
+                      name,
+                      result.key(),
+                      result.windowStart(),
+                      result.windowEnd(),
+                      result.value()));
     }
   }
 
@@ -102,24 +124,40 @@ class WindowsIT {
       @TempDir(cleanup = ON_SUCCESS) Path directory) throws Exception {
     Path jar = CounterCluster.writeJobJar(directory, WindowJob.class);
     var settings =
-        Map.of("job.jar", jar.toString(), "job.class-name", WindowJob.class.getName(), "source.time-jump-delay", "1s");
+        Map.of(
+            "job.jar",
+            jar.toString(),
+            "job.class-name",
+            WindowJob.class.getName(),
+            "source.time-jump-delay",
+            "1s");
     var isProducing = new AtomicBoolean(true);
     try (var cluster = new ClusterFixture(directory, 3, settings);
         var producer = cluster.createProducer()) {
       LocalCluster processes = cluster.getProcesses();
       Path clusterDirectory = processes.getDirectory();
-      var input = CompletableFuture.supplyAsync(() -> produceEvents(producer, isProducing), Thread.ofPlatform()::start);
+      var input =
+          CompletableFuture.supplyAsync(
+              () -> produceEvents(producer, isProducing), Thread.ofPlatform()::start);
       try {
         cluster.getAdmin().waitForNewCheckpoint();
         cluster.getAdmin().waitUntilStable(List.of("worker-0", "worker-1", "worker-2"), true);
-        processes.killNode(processes.getAdminClient().getJson("/v1/locations/hot").get("worker").asString());
+        processes.killNode(
+            processes.getAdminClient().getJson("/v1/locations/hot").get("worker").asString());
         cluster.getAdmin().waitForNewCheckpoint();
 
-        assertThat(runKeyflow("deploy", "--dir", clusterDirectory, jar, "--parameter=gap=1").toString())
+        assertThat(
+                runKeyflow("deploy", "--dir", clusterDirectory, jar, "--parameter=gap=1")
+                    .toString())
             .contains("--drop-state session/sessions-gap-200-retention-0");
-        runKeyflow("deploy", "--dir", clusterDirectory, jar, "--parameter=merger=true").assertSuccess();
+        runKeyflow("deploy", "--dir", clusterDirectory, jar, "--parameter=merger=true")
+            .assertSuccess();
 
-        runKeyflow("drain", "--dir", clusterDirectory, processes.getAdminClient().getJson("/v1/locations/hot").get("worker").asString())
+        runKeyflow(
+                "drain",
+                "--dir",
+                clusterDirectory,
+                processes.getAdminClient().getJson("/v1/locations/hot").get("worker").asString())
             .assertSuccess();
         cluster.getAdmin().waitForNewCheckpoint();
       } finally {
@@ -129,12 +167,16 @@ class WindowsIT {
 
       List<String> expected = computeResults(events).stream().sorted().toList();
       long expectedSum = events.stream().mapToLong(WindowJob.Event::id).sum();
-      try (var output = new CommittedOutput(processes.getClusterFile().kafkaBootstrap(), "results")) {
+      try (var output =
+          new CommittedOutput(processes.getClusterFile().kafkaBootstrap(), "results")) {
         await()
             .atMost(AdminView.WAIT_TIMEOUT)
             .pollInterval(ofSeconds(1))
             .pollInSameThread()
-            .until(() -> listResults(output, false).count() >= expected.size() && sumProcessingTimeResults(output) >= expectedSum);
+            .until(
+                () ->
+                    listResults(output, false).count() >= expected.size()
+                        && sumProcessingTimeResults(output) >= expectedSum);
         cluster.getAdmin().waitForNewCheckpoint();
         assertThat(listResults(output, false).sorted()).isEqualTo(expected);
         assertThat(sumProcessingTimeResults(output)).isEqualTo(expectedSum);
@@ -144,25 +186,35 @@ class WindowsIT {
   }
 
   /** Every tenth event has one key, whose events match more than one call can read. */
-  private static List<WindowJob.Event> produceEvents(KafkaProducer<byte[], byte[]> producer, AtomicBoolean isProducing) {
+  private static List<WindowJob.Event> produceEvents(
+      KafkaProducer<byte[], byte[]> producer, AtomicBoolean isProducing) {
     var random = new SplittableRandom(1);
     long startMillis = System.currentTimeMillis() - Duration.ofDays(1).toMillis();
     List<WindowJob.Event> events = new ArrayList<>();
     for (long id = 1; isProducing.get(); id++) {
-      var event = new WindowJob.Event(id % 10 == 0 ? "hot" : "key-" + random.nextInt(200), startMillis + id - random.nextInt(DISORDER_MILLIS), id);
+      var event =
+          new WindowJob.Event(
+              id % 10 == 0 ? "hot" : "key-" + random.nextInt(200),
+              startMillis + id - random.nextInt(DISORDER_MILLIS),
+              id);
       events.add(event);
       sendEvent(producer, random.nextInt(ClusterFixture.PARTITION_COUNT), event);
       LockSupport.parkNanos(500_000);
     }
     for (int partition = 0; partition < ClusterFixture.PARTITION_COUNT; partition++) {
-      sendEvent(producer, partition, new WindowJob.Event("", startMillis + events.size() + 2 * SIZE_MILLIS, 0));
+      sendEvent(
+          producer,
+          partition,
+          new WindowJob.Event("", startMillis + events.size() + 2 * SIZE_MILLIS, 0));
     }
     producer.flush();
     return events;
   }
 
-  private static void sendEvent(KafkaProducer<byte[], byte[]> producer, int partition, WindowJob.Event event) {
-    String json = "{\"key\":\"%s\",\"time\":%d,\"id\":%d}".formatted(event.key(), event.time(), event.id());
+  private static void sendEvent(
+      KafkaProducer<byte[], byte[]> producer, int partition, WindowJob.Event event) {
+    String json =
+        "{\"key\":\"%s\",\"time\":%d,\"id\":%d}".formatted(event.key(), event.time(), event.id());
     var _ = producer.send(new ProducerRecord<>("events", partition, null, json.getBytes(UTF_8)));
   }
 
@@ -173,13 +225,17 @@ class WindowsIT {
   }
 
   private static long sumProcessingTimeResults(CommittedOutput output) {
-    return listResults(output, true).mapToLong(line -> Long.parseLong(line.substring(line.lastIndexOf(' ') + 1))).sum();
+    return listResults(output, true)
+        .mapToLong(line -> Long.parseLong(line.substring(line.lastIndexOf(' ') + 1)))
+        .sum();
   }
 
   private static List<String> computeResults(List<WindowJob.Event> events) {
     Map<String, Long> sums = new HashMap<>();
     for (WindowJob.Event event : events) {
-      for (long start = event.time() / SLIDE_MILLIS * SLIDE_MILLIS; start + SIZE_MILLIS > event.time(); start -= SLIDE_MILLIS) {
+      for (long start = event.time() / SLIDE_MILLIS * SLIDE_MILLIS;
+          start + SIZE_MILLIS > event.time();
+          start -= SLIDE_MILLIS) {
         long end = start + SIZE_MILLIS;
         sums.merge("sliding " + event.key() + " " + start + " " + end, event.id(), Long::sum);
         sums.merge("chained all " + (end - SLIDE_MILLIS) + " " + end, event.id(), Long::sum);
@@ -206,7 +262,10 @@ class WindowsIT {
       WindowJob.Event event = events.get(index);
       sum += event.id();
       if (index + 1 == events.size() || events.get(index + 1).time() - event.time() >= GAP_MILLIS) {
-        results.add("session %s %d %d %d".formatted(event.key(), events.get(firstIndex).time(), event.time() + GAP_MILLIS, sum));
+        results.add(
+            "session %s %d %d %d"
+                .formatted(
+                    event.key(), events.get(firstIndex).time(), event.time() + GAP_MILLIS, sum));
         firstIndex = index + 1;
         sum = 0;
       }

@@ -254,12 +254,14 @@ public record RandomSimulation(long seed, int workerCount) {
         workerCount == 0 ? events.drawElement(List.of(1, 2, 3, 3, 4, 4, 5, 7)) : workerCount,
         random.nextInt(1, 4),
         random.nextInt(1, Math.max(5, workerCount)),
-        hasWindows() ? JobShape.ofWindows() : new JobShape(
-            random.nextBoolean(),
-            random.nextBoolean(),
-            random.nextBoolean(),
-            seed % 17 < 9,
-            hasIndexes()),
+        hasWindows()
+            ? JobShape.ofWindows()
+            : new JobShape(
+                random.nextBoolean(),
+                random.nextBoolean(),
+                random.nextBoolean(),
+                seed % 17 < 9,
+                hasIndexes()),
         settings,
         seed % 7 < 3);
   }

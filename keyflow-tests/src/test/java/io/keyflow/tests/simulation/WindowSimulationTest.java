@@ -15,7 +15,10 @@ class WindowSimulationTest {
     Queue<String> failures = new ConcurrentLinkedQueue<>();
     RandomSimulation.Coverage coverage =
         SimulationMain.runSeeds(
-            RandomSimulation.FIRST_WINDOW_SEED, 12, 0, failure -> failures.add(failure.getMessage()));
+            RandomSimulation.FIRST_WINDOW_SEED,
+            12,
+            0,
+            failure -> failures.add(failure.getMessage()));
 
     assertThat(failures).isEmpty();
     assertThat(coverage.attemptCount()).isGreaterThan(coverage.runCount());

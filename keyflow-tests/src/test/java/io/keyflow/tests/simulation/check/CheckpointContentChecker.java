@@ -78,7 +78,8 @@ record CheckpointContentChecker(
             manifest, name -> readEntries(reader, schema.findStage(name).orElseThrow()));
       }
       for (StageSchema stage : schema.stages()) {
-        if (IndexChecker.ownsStage(stage.name()) || stage.name().startsWith(WindowStages.STAGE_PREFIX)) {
+        if (IndexChecker.ownsStage(stage.name())
+            || stage.name().startsWith(WindowStages.STAGE_PREFIX)) {
           continue;
         }
         if (stage.name().equals(TimeoutStages.TIMEOUT_STAGE)
@@ -169,8 +170,7 @@ record CheckpointContentChecker(
   }
 
   /** Returns the keys, timers and held events of a stage, as {@link StateExporter} renders them. */
-  static List<JsonNode> readEntries(CheckpointReader reader, StageSchema stage)
-      throws IOException {
+  static List<JsonNode> readEntries(CheckpointReader reader, StageSchema stage) throws IOException {
     StateExporter exporter = new StateExporter(stage, 0);
     Map<Integer, DetachedKeyGroup> keyGroups = new TreeMap<>();
     List<JsonNode> entries = new ArrayList<>();

@@ -40,11 +40,14 @@ public final class WindowChecker {
     List<Entry> log = new ArrayList<>();
     try {
       CheckpointReader reader =
-          CheckpointReader.openCheckpoint(store, checkpoint.getManifestName(), checkpoint.getCheckpointId());
-      JobSchema schema = JobSchema.fromBytes(reader.getManifest().getJob().getSchema().toByteArray());
+          CheckpointReader.openCheckpoint(
+              store, checkpoint.getManifestName(), checkpoint.getCheckpointId());
+      JobSchema schema =
+          JobSchema.fromBytes(reader.getManifest().getJob().getSchema().toByteArray());
       for (StageSchema stage : schema.stages()) {
         if (stage.name().equals(WindowStages.LOG_STAGE)) {
-          CheckpointContentChecker.readEntries(reader, stage).forEach(key -> log.addAll(parseLog(key)));
+          CheckpointContentChecker.readEntries(reader, stage)
+              .forEach(key -> log.addAll(parseLog(key)));
         } else if (stage.name().startsWith(WindowStages.STAGE_PREFIX)
             && !CheckpointContentChecker.readEntries(reader, stage).isEmpty()) {
           return false;
@@ -59,11 +62,13 @@ public final class WindowChecker {
 
   private static List<Entry> parseLog(JsonNode key) {
     byte[] json = JsonMapper.shared().writeValueAsBytes(key.get("states").get("entries"));
-    return new JsonReader().readDocument(Codecs.listOf(Codecs.of(Entry.class)), json, 0, json.length);
+    return new JsonReader()
+        .readDocument(Codecs.listOf(Codecs.of(Entry.class)), json, 0, json.length);
   }
 
   private static void checkLog(List<Entry> log) {
-    List<Entry> input = select(log, Kind.INPUT).sorted(Comparator.comparingLong(Entry::start)).toList();
+    List<Entry> input =
+        select(log, Kind.INPUT).sorted(Comparator.comparingLong(Entry::start)).toList();
     assertThat(input).isNotEmpty().doesNotHaveDuplicates();
     List<Entry> sliding = computeSlidingWindows(input);
     assertEntries(log, Kind.SLIDING, sliding);
@@ -75,10 +80,24 @@ public final class WindowChecker {
       for (Entry right : WindowStages.isLeftEvent(left.start()) ? input : List.<Entry>of()) {
         long laterTime = Math.max(left.start(), right.start());
         if (Math.abs(left.start() - right.start()) <= JOIN_MILLIS) {
-          intervalPairs.add(WindowStages.createPair(Kind.INTERVAL_JOIN, left.key(), laterTime, laterTime, left.start(), right.start()));
+          intervalPairs.add(
+              WindowStages.createPair(
+                  Kind.INTERVAL_JOIN,
+                  left.key(),
+                  laterTime,
+                  laterTime,
+                  left.start(),
+                  right.start()));
           for (long start : listWindowStarts(left.start())) {
             if (right.start() >= start && right.start() < start + SIZE_MILLIS) {
-              windowPairs.add(WindowStages.createPair(Kind.WINDOW_JOIN, left.key(), start, start + SIZE_MILLIS, left.start(), right.start()));
+              windowPairs.add(
+                  WindowStages.createPair(
+                      Kind.WINDOW_JOIN,
+                      left.key(),
+                      start,
+                      start + SIZE_MILLIS,
+                      left.start(),
+                      right.start()));
             }
           }
         }
@@ -87,9 +106,10 @@ public final class WindowChecker {
     assertEntries(log, Kind.INTERVAL_JOIN, intervalPairs);
     assertEntries(log, Kind.WINDOW_JOIN, windowPairs);
     // Processing time decides an event's windows, but not their number.
-    assertThat(listTimes(select(log, Kind.PROCESSING_TIME_SESSION))).isEqualTo(listTimes(input.stream()));
+    assertThat(listTimes(select(log, Kind.PROCESSING_TIME_SESSION)))
+        .isEqualTo(listTimes(input.stream()));
     assertThat(listTimes(select(log, Kind.PROCESSING_TIME_SLIDING)))
-        .isEqualTo(listTimes(Stream.concat(input.stream(), input.stream())));
+        .isEqualTo(listTimes(input.stream().flatMap(event -> Stream.of(1, 2).map(_ -> event))));
   }
 
   private static List<Entry> computeSlidingWindows(List<Entry> input) {
@@ -99,7 +119,9 @@ public final class WindowChecker {
         windows
             .computeIfAbsent(
                 event.key() + " " + start,
-                _ -> new Entry(Kind.SLIDING, event.key(), start, start + SIZE_MILLIS, new ArrayList<>()))
+                _ ->
+                    new Entry(
+                        Kind.SLIDING, event.key(), start, start + SIZE_MILLIS, new ArrayList<>()))
             .times()
             .add(event.start());
       }
@@ -136,13 +158,21 @@ public final class WindowChecker {
     }
     List<Entry> entries = new ArrayList<>();
     for (List<Long> times : sessions) {
-      entries.add(new Entry(Kind.SESSION, keys.get(entries.size()), times.getFirst(), times.getLast() + GAP_MILLIS, times));
+      entries.add(
+          new Entry(
+              Kind.SESSION,
+              keys.get(entries.size()),
+              times.getFirst(),
+              times.getLast() + GAP_MILLIS,
+              times));
     }
     return entries;
   }
 
   private static long[] listWindowStarts(long time) {
-    return LongStream.rangeClosed(time - SIZE_MILLIS + 1, time).filter(start -> start % SLIDE_MILLIS == 0).toArray();
+    return LongStream.rangeClosed(time - SIZE_MILLIS + 1, time)
+        .filter(start -> start % SLIDE_MILLIS == 0)
+        .toArray();
   }
 
   private static Stream<Entry> select(List<Entry> log, Kind kind) {

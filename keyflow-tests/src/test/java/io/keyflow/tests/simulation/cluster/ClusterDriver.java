@@ -106,7 +106,8 @@ public record ClusterDriver(SimulatedCluster cluster) {
           () -> {
             cluster.getEvents().runFor(Duration.ofSeconds(1));
             return WindowChecker.checkIfFinished(
-                cluster.getStore().createFaultFreeView(), MetadataQueries.getDurableCheckpoint(cluster.getMetadata()));
+                cluster.getStore().createFaultFreeView(),
+                MetadataQueries.getDurableCheckpoint(cluster.getMetadata()));
           });
     }
   }

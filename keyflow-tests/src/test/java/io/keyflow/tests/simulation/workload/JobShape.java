@@ -52,7 +52,8 @@ public record JobShape(
 
   /** Returns a job with event time and the {@link WindowStages}. */
   public static JobShape ofWindows() {
-    return new JobShape(false, true, true, false, false, StartingOffsets.earliest(), false, false, true);
+    return new JobShape(
+        false, true, true, false, false, StartingOffsets.earliest(), false, false, true);
   }
 
   /** Returns the names of the counting stages, which are also the view names. */

@@ -69,7 +69,8 @@ public final class WindowStages {
             .<Entry>process(
                 STAGE_PREFIX + "input",
                 (time, context) ->
-                    context.emit(new Entry(Kind.INPUT, context.getKey(), time, time, List.of(time))))
+                    context.emit(
+                        new Entry(Kind.INPUT, context.getKey(), time, time, List.of(time))))
             .withLatePolicy(LatePolicy.DROP);
     Windows sliding = Windows.ofSliding(ofMillis(SIZE_MILLIS), ofMillis(SLIDE_MILLIS));
     Windows sessions = Windows.ofSession(ofMillis(GAP_MILLIS));
@@ -80,22 +81,46 @@ public final class WindowStages {
         List.of(
             input,
             slidingResults,
-            addWindows(Kind.CHAINED, keyByHotKey(slidingResults), Windows.ofTumbling(ofMillis(SLIDE_MILLIS / 2))),
+            addWindows(
+                Kind.CHAINED,
+                keyByHotKey(slidingResults),
+                Windows.ofTumbling(ofMillis(SLIDE_MILLIS / 2))),
             addWindows(Kind.SESSION, keyByOwnKey(input), sessions),
-            addWindows(Kind.PROCESSING_TIME_SLIDING, keyByOwnKey(input), Windows.ofSliding(ofMillis(2 * SLIDE_MILLIS), ofMillis(SLIDE_MILLIS)).withTimeDomain(TimeDomain.PROCESSING_TIME)),
-            addWindows(Kind.PROCESSING_TIME_SESSION, keyByOwnKey(input), sessions.withTimeDomain(TimeDomain.PROCESSING_TIME)),
+            addWindows(
+                Kind.PROCESSING_TIME_SLIDING,
+                keyByOwnKey(input),
+                Windows.ofSliding(ofMillis(2 * SLIDE_MILLIS), ofMillis(SLIDE_MILLIS))
+                    .withTimeDomain(TimeDomain.PROCESSING_TIME)),
+            addWindows(
+                Kind.PROCESSING_TIME_SESSION,
+                keyByOwnKey(input),
+                sessions.withTimeDomain(TimeDomain.PROCESSING_TIME)),
             left.intervalJoin(keyByHotKey(input))
                 .between(ofMillis(-JOIN_MILLIS), ofMillis(JOIN_MILLIS))
                 .process(
                     STAGE_PREFIX + Kind.INTERVAL_JOIN,
                     (first, second, context) ->
-                        context.emit(createPair(Kind.INTERVAL_JOIN, first.key(), context.getTimestamp(), context.getTimestamp(), first.start(), second.start()))),
+                        context.emit(
+                            createPair(
+                                Kind.INTERVAL_JOIN,
+                                first.key(),
+                                context.getTimestamp(),
+                                context.getTimestamp(),
+                                first.start(),
+                                second.start()))),
             left.join(keyByHotKey(input))
                 .window(sliding)
                 .process(
                     STAGE_PREFIX + Kind.WINDOW_JOIN,
                     (first, second, context) ->
-                        context.emit(createPair(Kind.WINDOW_JOIN, first.key(), context.getWindowStart(), context.getWindowEnd(), first.start(), second.start()))));
+                        context.emit(
+                            createPair(
+                                Kind.WINDOW_JOIN,
+                                first.key(),
+                                context.getWindowStart(),
+                                context.getWindowEnd(),
+                                first.start(),
+                                second.start()))));
     var _ =
         keyByOwnKey(streams.stream().reduce(EventStream::mergeWith).orElseThrow())
             .<Void>process(LOG_STAGE, (entry, context) -> context.get(ENTRIES).add(entry))
@@ -103,7 +128,8 @@ public final class WindowStages {
             .withLatePolicy(LatePolicy.REJECT);
   }
 
-  public static Entry createPair(Kind kind, String key, long start, long end, long leftTime, long rightTime) {
+  public static Entry createPair(
+      Kind kind, String key, long start, long end, long leftTime, long rightTime) {
     return new Entry(kind, key, start, end, List.of(leftTime, rightTime));
   }
 
@@ -115,7 +141,8 @@ public final class WindowStages {
     return entries.keyBy(Entry.class, _ -> HOT_KEY);
   }
 
-  private static EventStream<Entry> addWindows(Kind kind, KeyedStream<Entry> entries, Windows windows) {
+  private static EventStream<Entry> addWindows(
+      Kind kind, KeyedStream<Entry> entries, Windows windows) {
     return entries
         .aggregateWindows(
             STAGE_PREFIX + kind,
@@ -133,6 +160,11 @@ public final class WindowStages {
   }
 
   private static Entry toEntry(Kind kind, WindowResult<List<Long>> result) {
-    return new Entry(kind, result.key(), result.windowStart(), result.windowEnd(), result.value().stream().sorted().toList());
+    return new Entry(
+        kind,
+        result.key(),
+        result.windowStart(),
+        result.windowEnd(),
+        result.value().stream().sorted().toList());
   }
 }
