@@ -34,6 +34,7 @@ Design decisions with their measurements and failed options. [docs/](../docs/arc
 | Jobs | [job-api](job-api.md) | Windows, watermarks, the Kafka sink, the file source and schema evolution |
 | | [schema-history](schema-history.md) | Converting state when it is read, so that a change of the job rewrites nothing |
 | | [clocks](clocks.md) | Event time and TTL under wrong clocks |
+| | [bounded-input](bounded-input.md) | Starting offsets, the final watermark, endless timers and side outputs |
 | | [time-in-recoveries](time-in-recoveries.md) | One rule for timers and TTL, instead of replay clocks |
 | | [codecs](codecs.md) | JSON decoding and the binary form of records |
 | | [failing-source-records](failing-source-records.md) | Telling a bad record from a failing dependency, and where held source records are stored |

@@ -66,3 +66,14 @@ Following the timeline costs an event-time job 14-18 ns per event instead of 3-4
 An idle flag describes the past, and a settling time on the partition that wakes up does not help if another worker is paused. So a
 watermark carries the time up to which its idle partitions are confirmed empty, and `WatermarkGate` applies it only when that time is
 1 s after its arrival. Jobs without idle partitions do not wait.
+
+## The first watermark of a backfill
+
+A split's first event is a jump from no time at all, so every job waited the whole jump delay for its first watermark, and a backfill with gaps trailed its reader by 20 s throughout.
+The delay waits for contradicting records, which a backlog supplies much faster than live input. Two rules use that:
+
+- The first jump is trusted after a twentieth of the delay, once the split has had 10 events. It has its own entry, so a wrong record just after it still waits the whole delay.
+- Each old event of a backlog counts as 2 ms of reading, so a jump is trusted after 10,000 further events. Stored ages include that time, and no format changed.
+
+The cost: 10 wrong events that are alone at the start of every active partition for a second, or 10,000 in a row within a backlog, are now trusted. Both limits grow with `source.time-jump-delay`, except the count of 10.
+Trusting the first event at once was rejected, because it can be the wrong one. The last 10,000 events of a backlog with gaps still wait for the delay, unless the input is bounded.
