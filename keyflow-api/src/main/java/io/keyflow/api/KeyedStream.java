@@ -6,6 +6,8 @@ import io.keyflow.api.builtin.Aggregation;
 import io.keyflow.api.builtin.JoinCondition;
 import io.keyflow.api.builtin.JoinFunction;
 import io.keyflow.api.builtin.WindowFunction;
+import io.keyflow.api.function.AsyncFunction;
+import io.keyflow.api.graph.AsyncMapping;
 import io.keyflow.api.codec.Codec;
 import io.keyflow.api.codec.Codecs;
 import io.keyflow.api.codec.EncodedEvent;
@@ -89,6 +91,16 @@ public final class KeyedStream<T> {
     var stage = new Stage<O>(partitioning.stream().job, name, function);
     stage.addInput(partitioning, codec, function, inputName, lateTag);
     return stage;
+  }
+
+  /**
+   * Starts an asynchronous call for each event, and emits the results in each key's order, with
+   * their events' timestamps. Each result is emitted exactly once, but a call may be repeated, so
+   * it must be idempotent. If a call still fails after its retries, the stage's {@link
+   * FailurePolicy} applies. The stage has no state, view or late policy.
+   */
+  public <O> Stage<O> mapAsync(String name, AsyncFunction<T, O> function, AsyncOptions options) {
+    return process(name, new AsyncMapping<>(function, options));
   }
 
   /**

@@ -1,5 +1,6 @@
 package io.keyflow.api;
 
+import io.keyflow.api.graph.AsyncMapping;
 import static java.util.stream.Collectors.toSet;
 
 import io.keyflow.api.builtin.BuiltInFunction;
@@ -241,6 +242,7 @@ public final class Stage<O> extends EventStream<O> {
     if (latePolicy != LatePolicy.PROCESS) {
       requireEventTime(listSources());
     }
+    checkAsyncStage();
     List<StageInput<?, O>> guardedInputs = new ArrayList<>();
     for (int index = 0; index < inputs.size(); index++) {
       guardedInputs.add(
@@ -292,6 +294,19 @@ public final class Stage<O> extends EventStream<O> {
             new IndexNode<>(
                 indexName, version, sortKeyCodec, valueCodec, function, indexes.size())));
     return this;
+  }
+
+  private void checkAsyncStage() {
+    if (timerFunction instanceof AsyncMapping
+        && (!states.isEmpty()
+            || !views.isEmpty()
+            || !indexes.isEmpty()
+            || timeToLive != null
+            || latePolicy != LatePolicy.PROCESS)) {
+      throw new IllegalArgumentException(
+          "Stage '%s' uses mapAsync, and can have no state, view, index, TTL or late policy. Declare them on a later stage."
+              .formatted(name));
+    }
   }
 
   private void checkDeclared(String viewName, StateDescriptor descriptor) {

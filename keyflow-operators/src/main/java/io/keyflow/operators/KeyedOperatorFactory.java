@@ -68,7 +68,7 @@ public final class KeyedOperatorFactory<O> {
    */
   public KeyedOperator takeOver(
       KeyedOperator previous, OperatorOutput<O> output, CallGuard guard, String jobFingerprint) {
-    KeyedStore store = stores.takeOver(((StageOperator<?>) previous).getStore());
+    KeyedStore store = stores.takeOver(((StageOperator<?>) previous).releaseStore());
     return new StageOperator<>(stage, schema, slots, store, output, guard, jobFingerprint);
   }
 

@@ -1,5 +1,6 @@
 package io.keyflow.operators;
 
+import io.keyflow.state.store.KeyTransaction;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.keyflow.api.evolution.StageSchema;
@@ -197,7 +198,7 @@ public final class StageOperator<O> implements KeyedOperator {
 
   @Override
   public int recoverFromAbandonedCall(CallTimeoutException failure, CallGuard newGuard) {
-    GroupedKey key = getCurrentKey();
+    KeyTransaction abandoned = caller.getTransaction();
     caller =
         new FunctionCaller<>(
             stage,
@@ -212,11 +213,15 @@ public final class StageOperator<O> implements KeyedOperator {
     currentBatch = null;
     boolean wasInTimer = isInTimer;
     isInTimer = false;
+    if (heldKeys.failCallInProgress(failure)) {
+      return -1;
+    }
+    var key = new GroupedKey(abandoned.getKeyGroup(), abandoned.getKey());
     if (batch != null && !wasInTimer) {
       heldKeys.holdKey(key, heldKeys.copyEvent(batch, currentRecordStart), failure);
       return currentRecordStart + RecordLayout.getRecordSize(batch, currentRecordStart);
     }
-    if (!heldKeys.failCallInProgress(failure) && !indexes.failCallInProgress(key.text(), failure)) {
+    if (!indexes.failCallInProgress(key.text(), failure)) {
       TimeDomain domain = isEventTimeTimer ? TimeDomain.EVENT_TIME : TimeDomain.PROCESSING_TIME;
       heldKeys.holdKey(key, new HeldItem.Timer(domain, currentTimerTimestamp), failure);
     }
@@ -347,7 +352,7 @@ public final class StageOperator<O> implements KeyedOperator {
     watermark = Long.MIN_VALUE;
     timerLoops.clear();
 
-    heldKeys.invalidateIndexes();
+    heldKeys.discardCalls();
     boolean isRolledBack = store.rollBack(checkpointId, durableCheckpointId);
     indexes.recordRollback();
     return isRolledBack;
@@ -376,7 +381,7 @@ public final class StageOperator<O> implements KeyedOperator {
 
   @Override
   public void retireKeyGroup(int keyGroup, long barrierCheckpointId) {
-    heldKeys.invalidateIndexes();
+    heldKeys.removeKeyGroup(keyGroup);
     store.retireKeyGroup(keyGroup, barrierCheckpointId);
   }
 
@@ -393,7 +398,7 @@ public final class StageOperator<O> implements KeyedOperator {
 
   @Override
   public void dropKeyGroup(int keyGroup) {
-    heldKeys.invalidateIndexes();
+    heldKeys.removeKeyGroup(keyGroup);
     store.dropKeyGroup(keyGroup);
   }
 
@@ -419,10 +424,13 @@ public final class StageOperator<O> implements KeyedOperator {
 
   @Override
   public void close() {
+    heldKeys.discardCalls();
     store.close();
   }
 
-  KeyedStore getStore() {
+  /** Returns the store, for an operator that replaces this one. */
+  KeyedStore releaseStore() {
+    heldKeys.discardCalls();
     return store;
   }
 
@@ -474,6 +482,10 @@ public final class StageOperator<O> implements KeyedOperator {
         keyLength,
         keyHashes[keyIndex],
         store.getProbeHint(keyIndex));
+    if (heldKeys.isStageAsync()) {
+      heldKeys.addPendingEvent(getCurrentKey(), caller.getTransaction().isKeyHeld(), batch, start);
+      return true;
+    }
     if (caller.getTransaction().isKeyHeld()) {
       heldKeys.appendItem(getCurrentKey(), heldKeys.copyEvent(batch, start));
       return true;

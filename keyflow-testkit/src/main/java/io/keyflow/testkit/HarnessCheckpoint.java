@@ -36,7 +36,7 @@ public final class HarnessCheckpoint {
         stages.stream().collect(toMap(StageRunner::getName, StageRunner::listFilledIndexes));
     this.stagesWithHeldEvents =
         stages.stream()
-            .filter(stage -> !stage.listFailedItems().isEmpty())
+            .filter(stage -> stage.getHeldEvents().getSizeBytes() > 0)
             .map(StageRunner::getName)
             .collect(toSet());
     this.sourceWatermarks = Map.copyOf(sourceTimes.watermarks());

@@ -1,5 +1,7 @@
 package io.keyflow.testkit;
 
+import java.util.concurrent.Semaphore;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
@@ -67,6 +69,7 @@ public final class JobHarness implements AutoCloseable {
   private final Map<String, TableRows<?>> tables = new HashMap<>();
   private final Map<String, Long> lastOffsetsBySource = new HashMap<>();
   private final Set<String> endedSources = new HashSet<>();
+  private final Semaphore completedCalls = new Semaphore(0);
   private JobSchema schema;
   private long timeMillis = START_TIME.toEpochMilli();
   private long nextOffset;
@@ -85,7 +88,7 @@ public final class JobHarness implements AutoCloseable {
     router = new RecordRouter(graph);
     graph.tables().forEach(this::loadEmptyTable);
     for (StageNode<?> stage : graph.stages()) {
-      stages.add(new StageRunner<>(stage, stages.size(), router, jobFingerprint));
+      stages.add(new StageRunner<>(stage, stages.size(), router, jobFingerprint, completedCalls::release));
     }
     for (SourceNode<?> source : graph.sources()) {
       if (source.eventTime() != null) {
@@ -172,6 +175,36 @@ public final class JobHarness implements AutoCloseable {
     runStages();
   }
 
+  /**
+   * Applies the results of the {@code mapAsync} calls that have completed, as every method that sends
+   * input or advances time does. Timeouts and backoffs run on the clock of {@link #advanceTime}.
+   */
+  public void applyCompletedCalls() {
+    runStages();
+  }
+
+  /**
+   * Applies the results of {@code mapAsync} calls until none is running. Use it if other threads
+   * complete them.
+   *
+   * @throws IllegalStateException if calls are still running after {@code timeout} in real time
+   */
+  public void awaitRunningCalls(Duration timeout) {
+    long endNanos = System.nanoTime() + timeout.toNanos();
+    runStages();
+    while (stages.stream().anyMatch(StageRunner::hasRunningCalls)) {
+      try {
+        if (!completedCalls.tryAcquire(endNanos - System.nanoTime(), NANOSECONDS)) {
+          throw new IllegalStateException("Calls are still running after " + timeout);
+        }
+      } catch (InterruptedException e) {
+        Thread.currentThread().interrupt();
+        throw new IllegalStateException("Interrupted while calls are running", e);
+      }
+      runStages();
+    }
+  }
+
   /** Raises the watermark of every source that has event time to {@code watermarkMillis}. */
   public void advanceWatermark(long watermarkMillis) {
     sourceWatermarks.replaceAll((_, watermark) -> Math.max(watermark, watermarkMillis));
@@ -223,6 +256,7 @@ public final class JobHarness implements AutoCloseable {
     LongStream.Builder times = LongStream.builder();
     for (StageRunner<?> stage : stages) {
       times.add(stage.getNextProcessingTimerMillis());
+      times.add(stage.getNextCallDeadlineMillis());
       for (EventTime<?> eventTime : advancingSources) {
         // A sum that overflows is in the past.
         times.add(idleSinceMillis + MILLISECONDS.convert(eventTime.idleTimeout()));
@@ -454,6 +488,7 @@ public final class JobHarness implements AutoCloseable {
   }
 
   private void runStagesUntilIdle() {
+    var _ = completedCalls.drainPermits();
     Map<Integer, Long> stageWatermarks = new HashMap<>();
     for (SourceNode<?> source : graph.sources()) {
       Long watermark = sourceWatermarks.get(source.name());

@@ -55,6 +55,13 @@ record ReadConditions(
                 throw new IllegalStateException(
                     "The record %s is held in stage '%s'.".formatted(position, stage.getName()));
               }
+            },
+            (origin, offset) -> {
+              if (origin.source().equals(position.source()) && offset <= position.offset()) {
+                throw new IllegalStateException(
+                    "The record %s, or an earlier one, awaits its call in stage '%s'."
+                        .formatted(position, stage.getName()));
+              }
             });
   }
 }

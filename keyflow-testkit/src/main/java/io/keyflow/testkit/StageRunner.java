@@ -1,5 +1,8 @@
 package io.keyflow.testkit;
 
+import io.keyflow.operators.async.AsyncCalls;
+import io.keyflow.api.graph.AsyncMapping;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
@@ -33,13 +36,15 @@ final class StageRunner<O> implements AutoCloseable {
   private final ByteWriter inputBatch;
   private final OperatorOutput<O> output;
   private final String jobFingerprint;
+  private final Runnable completionListener;
   private StageSchema schema;
   private KeyedOperatorFactory<O> factory;
   private KeyedOperator operator;
   private ViewReader viewReader;
   private long checkpointId;
 
-  StageRunner(StageNode<O> stage, int stageIndex, RecordRouter router, String jobFingerprint) {
+  StageRunner(StageNode<O> stage, int stageIndex, RecordRouter router, String jobFingerprint, Runnable completionListener) {
+    this.completionListener = completionListener;
     this.stage = stage;
     this.inputBatch = router.getInputBatch(stageIndex);
     this.output = router.createOutput(stage);
@@ -58,6 +63,7 @@ final class StageRunner<O> implements AutoCloseable {
     getHeldEvents()
         .advanceTime(MILLISECONDS.toNanos(timeMillis - JobHarness.START_TIME.toEpochMilli()));
     operator.advanceJobTime(timeMillis);
+    getHeldEvents().getAsyncCalls().setInputDueMillis(timeMillis);
 
     byte[] batch = inputBatch.toByteArray();
     inputBatch.reset();
@@ -114,6 +120,18 @@ final class StageRunner<O> implements AutoCloseable {
 
   long getNextProcessingTimerMillis() {
     return operator.getNextProcessingTimerMillis();
+  }
+
+  /** Returns the time of the next timeout or retry of an asynchronous call, or {@code Long.MAX_VALUE}. */
+  long getNextCallDeadlineMillis() {
+    long dueNanos = getHeldEvents().getNextDueNanos();
+    return dueNanos != Long.MAX_VALUE && stage.timerFunction() instanceof AsyncMapping
+        ? JobHarness.START_TIME.toEpochMilli() + NANOSECONDS.toMillis(dueNanos)
+        : Long.MAX_VALUE;
+  }
+
+  boolean hasRunningCalls() {
+    return getHeldEvents().getAsyncCalls().getRunningCallCount() > 0;
   }
 
   long getNextEventTimerMillis() {
@@ -197,5 +215,6 @@ final class StageRunner<O> implements AutoCloseable {
     factory = new KeyedOperatorFactory<>(stage, newSchema, 0);
     operator = factory.createOperator(output, new CallGuard(), jobFingerprint);
     viewReader = operator.createViewReader();
+    getHeldEvents().getAsyncCalls().setHost(new AsyncCalls.Host(1, completionListener, Runnable::run, false));
   }
 }

@@ -103,6 +103,18 @@ public final class FunctionCaller<O> {
     return finishCall(checkMissingState(guard.endCall(failure)));
   }
 
+  /** Emits the result of an event's asynchronous call, for which the caller has set the metadata. */
+  public @Nullable Throwable emitResult(O result) {
+    Throwable failure = null;
+    try {
+      guard.beginCall();
+      context.emit(result);
+    } catch (Throwable e) {
+      failure = e;
+    }
+    return finishOutput(guard.endCall(failure));
+  }
+
   /** Fires a timer that the transaction deletes. Returns its failure, if any. */
   public @Nullable Throwable fireTimer(TimeDomain domain, long timestamp, long sourceTimestamp) {
     return domain == TimeDomain.EVENT_TIME && context.getWatermark() == EventTime.FINAL_WATERMARK

@@ -52,7 +52,8 @@ final class HeldEventConverter<O> {
         Arrays.copyOfRange(
             batch,
             start + RecordLayout.HEADER_BYTES + RecordLayout.getKeyLength(batch, start),
-            start + RecordLayout.getRecordSize(batch, start)));
+            start + RecordLayout.getRecordSize(batch, start)),
+        0);
   }
 
   /** Avoids the job's codec if that may be what fails or does not return. */

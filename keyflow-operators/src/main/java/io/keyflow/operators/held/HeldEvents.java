@@ -1,12 +1,14 @@
 package io.keyflow.operators.held;
 
+import io.keyflow.operators.async.AsyncCalls;
 import io.keyflow.operators.record.RecordOrigin;
 import java.util.List;
 import java.util.function.ObjLongConsumer;
 
 /**
  * The held keys of one {@link KeyedOperator}. A key is held from the failure of one of its events
- * or timers until that one, and all that have arrived since, are applied or rejected.
+ * or timers until that one, and all that have arrived since, are applied or rejected. A {@code
+ * mapAsync} stage also holds each event until its call has finished.
  *
  * <p>Thread ownership: the keyed task's thread. Times in nanoseconds are monotonic.
  */
@@ -30,6 +32,9 @@ public interface HeldEvents {
     public static final Summary NONE = new Summary(0, 0, "", List.of());
   }
 
+  /** The result is valid until the operator's next rollback or change of key groups. */
+  AsyncCalls getAsyncCalls();
+
   /** Sets the time on which retries are scheduled. */
   void advanceTime(long nowNanos);
 
@@ -52,8 +57,8 @@ public interface HeldEvents {
   long getWatermarkLimit();
 
   /**
-   * Returns whether keys are held that have not failed. Only a checkpoint of release 0.2.1 has such
-   * keys, and their events are due at once.
+   * Returns whether keys are held that neither have failed nor await a call. Their events are due at
+   * once. They come from a checkpoint of release 0.2.1, or of a job whose stage used {@code mapAsync}.
    */
   boolean hasDeferredKeys();
 
@@ -87,9 +92,15 @@ public interface HeldEvents {
 
   /**
    * Passes the origin and the source offset of every event that has failed, or waits behind a
-   * failure, to {@code visitor}. A resubmitted event without a split has an origin of empty names.
+   * failure, to {@code heldVisitor}, and of the others that await a call to {@code pendingVisitor}. A resubmitted event without a split has an origin of empty names.
    */
-  void visitEventOrigins(ObjLongConsumer<RecordOrigin> visitor);
+  void visitEventOrigins(
+      ObjLongConsumer<RecordOrigin> heldVisitor, ObjLongConsumer<RecordOrigin> pendingVisitor);
+
+  /** Passes both kinds of events to {@code visitor}. */
+  default void visitEventOrigins(ObjLongConsumer<RecordOrigin> visitor) {
+    visitEventOrigins(visitor, visitor);
+  }
 
   /** Retries the item with {@code id} at once. Returns false if it is not a failed item. */
   boolean retryItem(String id);

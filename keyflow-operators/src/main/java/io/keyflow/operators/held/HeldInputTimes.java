@@ -1,5 +1,8 @@
 package io.keyflow.operators.held;
 
+import io.keyflow.operators.async.TimeMultiset;
+import java.util.LinkedHashMap;
+import java.util.SequencedMap;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -14,9 +17,15 @@ import java.util.TreeMap;
  * <p>Thread ownership: the keyed task.
  */
 final class HeldInputTimes {
-  private final NavigableMap<Long, Integer> keyCountsByMillis = new TreeMap<>();
+  private static final int MAX_RECENT_TIME_COUNT = 4096;
+
+  private final TimeMultiset keyMillis = new TimeMultiset();
   private final Map<Long, Long> localNanosByMillis = new HashMap<>();
-  private final NavigableMap<Long, Integer> timeCountsByLocalNanos = new TreeMap<>();
+  private final TimeMultiset localNanos = new TimeMultiset();
+
+  /** The times of the latest pending events, each of which becomes its key's time later. */
+  private final SequencedMap<Long, Long> recentNanosByMillis = new LinkedHashMap<>();
+
   private long presentMillis;
   private long presentNanos;
 
@@ -32,23 +41,38 @@ final class HeldInputTimes {
 
   /** Remembers the present monotonic time until its last key is removed. */
   void retainPresentTime() {
-    if (presentMillis != 0 && localNanosByMillis.putIfAbsent(presentMillis, presentNanos) == null) {
-      timeCountsByLocalNanos.merge(presentNanos, 1, Integer::sum);
+    retainTime(presentMillis, presentNanos);
+  }
+
+  /** Remembers the present monotonic time for a later {@link #replaceKeyTime}. */
+  void rememberPresentTime() {
+    recentNanosByMillis.putIfAbsent(presentMillis, presentNanos);
+    if (recentNanosByMillis.size() > MAX_RECENT_TIME_COUNT) {
+      recentNanosByMillis.pollFirstEntry();
     }
   }
 
+  void replaceKeyTime(long previousMillis, long wallMillis) {
+    addKey(wallMillis);
+    Long timeNanos = recentNanosByMillis.get(wallMillis);
+    if (timeNanos != null) {
+      retainTime(wallMillis, timeNanos);
+    }
+    removeKey(previousMillis);
+  }
+
   void addKey(long wallMillis) {
-    keyCountsByMillis.merge(wallMillis, 1, Integer::sum);
+    keyMillis.addTime(wallMillis);
   }
 
   void removeKey(long wallMillis) {
-    HeldKeyStorage.decrementCount(keyCountsByMillis, wallMillis);
+    keyMillis.removeTime(wallMillis);
     removeTimeIfUnused(wallMillis);
   }
 
   /** Call {@link #removeUnusedTimes} once the remaining keys have been added again. */
   void clearKeys() {
-    keyCountsByMillis.clear();
+    keyMillis.clear();
   }
 
   void removeUnusedTimes() {
@@ -56,18 +80,24 @@ final class HeldInputTimes {
   }
 
   long getMinMillis() {
-    return keyCountsByMillis.isEmpty() ? Long.MAX_VALUE : keyCountsByMillis.firstKey();
+    return keyMillis.getMinimum();
   }
 
   long getMinLocalNanos() {
-    return timeCountsByLocalNanos.isEmpty() ? Long.MAX_VALUE : timeCountsByLocalNanos.firstKey();
+    return localNanos.getMinimum();
+  }
+
+  private void retainTime(long wallMillis, long timeNanos) {
+    if (wallMillis != 0 && localNanosByMillis.putIfAbsent(wallMillis, timeNanos) == null) {
+      localNanos.addTime(timeNanos);
+    }
   }
 
   private void removeTimeIfUnused(long wallMillis) {
     Long timeNanos =
-        keyCountsByMillis.containsKey(wallMillis) ? null : localNanosByMillis.remove(wallMillis);
+        keyMillis.containsTime(wallMillis) ? null : localNanosByMillis.remove(wallMillis);
     if (timeNanos != null) {
-      HeldKeyStorage.decrementCount(timeCountsByLocalNanos, timeNanos);
+      localNanos.removeTime(timeNanos);
     }
   }
 }

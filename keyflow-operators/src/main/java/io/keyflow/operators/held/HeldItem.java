@@ -53,6 +53,8 @@ public sealed interface HeldItem {
    * @param sourceTimestamp the job time of its arrival, if it {@link #hasJobTime}
    * @param origin null if the event derives from a timer
    * @param schema the stored form of the payload's schema
+   * @param readUpToMillis the wall-clock time up to which a {@code mapAsync} stage had all its input
+   *     at the event's arrival (Q3); 0 in another stage
    */
   @SuppressWarnings("ArrayRecordComponent")
   record Event(
@@ -64,8 +66,27 @@ public sealed interface HeldItem {
       @Nullable RecordOrigin origin,
       long sourceOffset,
       byte[] schema,
-      byte[] payload)
+      byte[] payload,
+      long readUpToMillis)
       implements HeldItem {
+    /** Precedes {@link #readUpToMillis}, and is no input index. */
+    private static final byte INPUT_TIME_TAG = -1;
+
+    /** Returns this event with the times up to which all input precedes it. */
+    Event withInputTimes(long newReadUpToMillis, long dueMillis) {
+      return new Event(
+          new Clocks(clocks.watermark, clocks.sourceTime, dueMillis),
+          inputIndex,
+          inputNames,
+          timestamp,
+          sourceTimestamp,
+          origin,
+          sourceOffset,
+          schema,
+          payload,
+          newReadUpToMillis);
+    }
+
     @Override
     public void writeIdentity(ByteWriter output) {
       output.writeByte(inputIndex);
@@ -86,6 +107,10 @@ public sealed interface HeldItem {
 
     byte[] toBytes() {
       var output = new ByteWriter(payload.length + schema.length + 128);
+      if (readUpToMillis != 0) {
+        output.writeByte(INPUT_TIME_TAG);
+        output.writeLong(readUpToMillis);
+      }
       writeIdentity(output);
       output.writeLong(timestamp);
       output.writeLong(sourceTimestamp);
@@ -100,6 +125,11 @@ public sealed interface HeldItem {
     /** Parses {@link #toBytes}, much faster if the schema is one of {@code expectedSchemas}. */
     public static Event fromBytes(byte[] bytes, List<byte[]> expectedSchemas) {
       var input = new ByteReader(bytes);
+      long readUpToMillis = 0;
+      if (bytes.length > 0 && bytes[0] == INPUT_TIME_TAG) {
+        input.skipBytes(1);
+        readUpToMillis = input.readLong();
+      }
       int inputIndex = input.readByte();
       RecordOrigin origin =
           input.readBoolean() ? new RecordOrigin(input.readString(), input.readString()) : null;
@@ -123,7 +153,8 @@ public sealed interface HeldItem {
           origin,
           sourceOffset,
           schema,
-          payload);
+          payload,
+          readUpToMillis);
     }
 
     /** A schema has no length of its own, and none is a prefix of another. */

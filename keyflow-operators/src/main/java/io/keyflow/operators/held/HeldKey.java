@@ -78,7 +78,10 @@ public final class HeldKey {
   /** The job time at which the failed item is retried, by whichever worker owns the key (S2). */
   long retryJobMillis = UNSCHEDULED;
 
-  /** Returns whether a fallback of release 0.2.1 has held the key without a failure. */
+  /**
+   * Returns whether the key is held without a failure: by a {@code mapAsync} stage, or by a
+   * fallback of release 0.2.1.
+   */
   public boolean isDeferred() {
     return id.isEmpty();
   }

@@ -1,5 +1,6 @@
 package io.keyflow.operators.held;
 
+import io.keyflow.operators.async.TimeMultiset;
 import static java.util.Objects.requireNonNull;
 
 import io.keyflow.api.graph.TimerChain;
@@ -25,7 +26,7 @@ import org.jspecify.annotations.Nullable;
 final class HeldKeyStorage {
   private final KeyedStore store;
   private final List<byte[]> inputSchemas;
-  private final NavigableMap<Long, Integer> keyCountsByWatermarkLimit = new TreeMap<>();
+  private final TimeMultiset watermarkLimits = new TimeMultiset();
   private final HeldInputTimes inputTimes = new HeldInputTimes();
   private int keyCount;
   private int deferredKeyCount;
@@ -44,7 +45,7 @@ final class HeldKeyStorage {
   }
 
   long getWatermarkLimit() {
-    return keyCount == 0 ? Long.MAX_VALUE : keyCountsByWatermarkLimit.firstKey();
+    return watermarkLimits.getMinimum();
   }
 
   HeldInputTimes getInputTimes() {
@@ -59,7 +60,7 @@ final class HeldKeyStorage {
   void scanKeys(BiConsumer<GroupedKey, HeldKey> visitor) {
     keyCount = 0;
     deferredKeyCount = 0;
-    keyCountsByWatermarkLimit.clear();
+    watermarkLimits.clear();
     inputTimes.clearKeys();
     for (GroupedKey key : store.getHeldEntries().scanKeys()) {
       HeldKey header = readHeader(key);
@@ -74,7 +75,29 @@ final class HeldKeyStorage {
     keyCount++;
     deferredKeyCount += header.isDeferred() ? 1 : 0;
     inputTimes.addKey(header.readUpToMillis);
-    keyCountsByWatermarkLimit.merge(header.watermarkLimit, 1, Integer::sum);
+    watermarkLimits.addTime(header.watermarkLimit);
+  }
+
+  /** Lets later stages advance to the arrival of {@code firstEvent} in a {@code mapAsync} stage. */
+  void advanceLimits(GroupedKey key, HeldKey header, HeldItem.Event firstEvent) {
+    long readUpToMillis = firstEvent.readUpToMillis();
+    long watermark = firstEvent.clocks().watermark();
+    if (readUpToMillis == 0
+        || (readUpToMillis == header.readUpToMillis && watermark == header.watermarkLimit)) {
+      return;
+    }
+    inputTimes.replaceKeyTime(header.readUpToMillis, readUpToMillis);
+    watermarkLimits.removeTime(header.watermarkLimit);
+    watermarkLimits.addTime(watermark);
+    header.readUpToMillis = readUpToMillis;
+    header.watermarkLimit = watermark;
+    writeHeader(key, header);
+  }
+
+  /** Counts a key as deferred again, because its failed item has been resolved. */
+  void resumeDeferral(HeldKey header) {
+    deferredKeyCount += header.isDeferred() ? 0 : 1;
+    header.id = "";
   }
 
   /** Must precede the change of a header that fails or is released. */
@@ -87,7 +110,7 @@ final class HeldKeyStorage {
     store.getHeldEntries().deleteHeader(key);
     keyCount--;
     endDeferral(header);
-    decrementCount(keyCountsByWatermarkLimit, header.watermarkLimit);
+    watermarkLimits.removeTime(header.watermarkLimit);
     inputTimes.removeKey(header.readUpToMillis);
   }
 
@@ -106,11 +129,11 @@ final class HeldKeyStorage {
   }
 
   /** Passes every held event to {@code visitor}. */
-  void visitEvents(Consumer<HeldItem.Event> visitor) {
+  void visitEvents(BiConsumer<HeldKey, HeldItem.Event> visitor) {
     for (GroupedKey key : store.getHeldEntries().scanKeys()) {
       HeldKey header = readHeader(key);
       for (long sequence = header.firstSequence; sequence < header.nextSequence; sequence++) {
-        visitor.accept(requireNonNull(readEvent(key, sequence)));
+        visitor.accept(header, requireNonNull(readEvent(key, sequence)));
       }
     }
   }
@@ -172,9 +195,5 @@ final class HeldKeyStorage {
 
   HeldKey readHeader(GroupedKey key) {
     return HeldKey.fromBytes(requireNonNull(store.getHeldEntries().readHeader(key)));
-  }
-
-  static void decrementCount(Map<Long, Integer> counts, long value) {
-    counts.compute(value, (_, count) -> count == null || count == 1 ? null : count - 1);
   }
 }

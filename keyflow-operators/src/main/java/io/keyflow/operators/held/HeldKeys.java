@@ -1,5 +1,10 @@
 package io.keyflow.operators.held;
 
+import io.keyflow.operators.async.AsyncCall;
+import io.keyflow.operators.async.AsyncCalls;
+import io.keyflow.operators.async.CallScheduler;
+import java.util.BitSet;
+import java.util.stream.Stream;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
@@ -34,6 +39,8 @@ import org.jspecify.annotations.Nullable;
  * <p>Each event is applied with the watermark and the source time of its arrival, after the key's
  * timers that were due by then. So lateness, windows and TTL are decided as without the failure.
  *
+ * <p>In a {@code mapAsync} stage, an event is applied once {@link PendingEvents} has its result.
+ *
  * <p>Invariant: the store has all that must survive. The fields here and in {@link HeldKeyStorage}
  * are indexes of it, rebuilt after a rollback or a change of key groups.
  *
@@ -56,6 +63,11 @@ public final class HeldKeys<O> implements HeldEvents {
   private final HeldKeyStorage storage;
   private final RetrySchedule schedule = new RetrySchedule();
   private final NavigableMap<String, GroupedKey> keysByFailedItemId = new TreeMap<>();
+  private final PendingEvents<O> pending;
+  private final CallScheduler<O> asyncCalls;
+
+  /** The key groups that have left since the indexes were built. */
+  private final BitSet removedKeyGroups = new BitSet();
 
   private final FailureBurst burst = new FailureBurst();
   private final List<String> abandonedItemIds = new ArrayList<>();
@@ -74,10 +86,49 @@ public final class HeldKeys<O> implements HeldEvents {
 
     converter = new HeldEventConverter<>(stage, operator, jobFingerprint);
     storage = new HeldKeyStorage(store, converter.getInputSchemas());
+    pending = new PendingEvents<>(stage, operator, storage, converter, schedule::markReady);
+    asyncCalls = pending.getCalls();
   }
 
   public void invalidateIndexes() {
     areIndexesValid = false;
+  }
+
+  /** Discards the calls of a key group that leaves the store. */
+  public void removeKeyGroup(int keyGroup) {
+    removedKeyGroups.set(keyGroup);
+    invalidateIndexes();
+  }
+
+  /** Discards all calls, because the store is rolled back or closed. */
+  public void discardCalls() {
+    asyncCalls.discardAllCalls();
+    invalidateIndexes();
+  }
+
+  public boolean isStageAsync() {
+    return pending.isStageAsync();
+  }
+
+  @Override
+  public AsyncCalls getAsyncCalls() {
+    rebuildIndexesIfInvalid();
+    return asyncCalls;
+  }
+
+  /** Stores the record at {@code batch[start]} until its asynchronous call has finished. */
+  public void addPendingEvent(GroupedKey key, boolean isKeyHeld, byte[] batch, int start) {
+    if (asyncCalls.discardsEvents()) {
+      return;
+    }
+    rebuildIndexesIfInvalid();
+    HeldItem.Event event = copyEvent(batch, start);
+    HeldKey header = isKeyHeld ? storage.readHeader(key) : createHeader(key, event);
+    if (!isKeyHeld) {
+      storage.countKey(header);
+      storage.getInputTimes().retainPresentTime();
+    }
+    pending.addEvent(key, header, event, computeReadUpToMillis(event));
   }
 
   /** Copies the record at {@code batch[start]}, with the stage's present times. */
@@ -95,23 +146,27 @@ public final class HeldKeys<O> implements HeldEvents {
   @Override
   public boolean hasDeferredKeys() {
     rebuildIndexesIfInvalid();
-    return storage.getDeferredKeyCount() > 0;
+    return !isStageAsync() && storage.getDeferredKeyCount() > 0;
   }
 
   private HeldKey createHeader(GroupedKey key, HeldItem item) {
     var header = new HeldKey();
     HeldItem.Clocks clocks = operator.getClocks(key.keyGroup());
     header.sourceTime = clocks.sourceTime();
-    header.readUpToMillis = storage.getInputTimes().getPresentMillis();
-    if (header.readUpToMillis == 0) {
-      // After a checkpoint of release 0.2.0, only the item itself tells how old it is.
-      header.readUpToMillis = Math.clamp(item.timestamp(), 0, operator.getProcessingTime());
-    }
+    header.readUpToMillis = computeReadUpToMillis(item);
     long firstTimer =
         store.getFirstTimerTimestamp(FunctionContext.getDomainId(TimeDomain.EVENT_TIME));
     header.watermarkLimit =
         Math.min(clocks.watermark(), Math.max(firstTimer, Long.MIN_VALUE + 1) - 1);
     return header;
+  }
+
+  /** While the input's time is unknown, only the item itself tells how old it is. */
+  private long computeReadUpToMillis(HeldItem item) {
+    long presentMillis = storage.getInputTimes().getPresentMillis();
+    return presentMillis != 0
+        ? presentMillis
+        : Math.clamp(item.timestamp(), 0, operator.getProcessingTime());
   }
 
   /** Holds a key that was not held, or rejects the item if the stage's policy says so. */
@@ -150,7 +205,7 @@ public final class HeldKeys<O> implements HeldEvents {
   /** Completes the call of a held item as failed. Returns false if none is in progress. */
   public boolean failCallInProgress(Throwable failure) {
     if (call == null) {
-      return false;
+      return asyncCalls.failStartingCall(failure);
     }
     var _ = finishCall(call, failure);
     return true;
@@ -170,6 +225,10 @@ public final class HeldKeys<O> implements HeldEvents {
       indexBurstKeys(1);
       return Outcome.PROGRESS;
     }
+    if (schedule.getNextDueNanos() > nowNanos) {
+      asyncCalls.runStep(nowNanos);
+      return Outcome.PROGRESS;
+    }
     GroupedKey key = requireNonNull(schedule.pollDueKey(nowNanos));
     // A timer that the previous item registered in the past must join its key's held timers first.
     operator.holdDueTimers(key);
@@ -187,6 +246,11 @@ public final class HeldKeys<O> implements HeldEvents {
     if (header.isFailedItemRejected) {
       writeRejection(key, header, item);
       return resolveItem(key, header, item);
+    }
+    if (isStageAsync()
+        && item instanceof HeldItem.Event event
+        && !pending.pollFirstCall(key, header, event)) {
+      return Outcome.PROGRESS;
     }
     if (operator.tryLoadKey(key)) {
       Call started = new Call(key, header, item);
@@ -210,13 +274,13 @@ public final class HeldKeys<O> implements HeldEvents {
   @Override
   public long getNextDueNanos() {
     rebuildIndexesIfInvalid();
-    return Math.min(burst.getNextDueNanos(), schedule.getNextDueNanos());
+    return Math.min(asyncCalls.getNextDueNanos(), Math.min(burst.getNextDueNanos(), schedule.getNextDueNanos()));
   }
 
   @Override
   public long getLatestFirstFailureMillis() {
     rebuildIndexesIfInvalid();
-    return storage.getKeyCount() == 0 ? Long.MIN_VALUE : latestFirstFailureMillis;
+    return storage.getKeyCount() == storage.getDeferredKeyCount() ? Long.MIN_VALUE : latestFirstFailureMillis;
   }
 
   @Override
@@ -305,10 +369,11 @@ public final class HeldKeys<O> implements HeldEvents {
   }
 
   @Override
-  public void visitEventOrigins(ObjLongConsumer<RecordOrigin> visitor) {
+  public void visitEventOrigins(ObjLongConsumer<RecordOrigin> heldVisitor, ObjLongConsumer<RecordOrigin> pendingVisitor) {
     rebuildIndexesIfInvalid();
     storage.visitEvents(
-        event -> {
+        (header, event) -> {
+          ObjLongConsumer<RecordOrigin> visitor = isStageAsync() && header.failureCount == 0 ? pendingVisitor : heldVisitor;
           if (event.origin() != null || ResubmittedOffsets.hasMark(event.sourceOffset())) {
             visitor.accept(
                 event.origin() == null ? new RecordOrigin("", "") : event.origin(),
@@ -339,8 +404,8 @@ public final class HeldKeys<O> implements HeldEvents {
   @Override
   public long countUnresolvedItems() {
     rebuildIndexesIfInvalid();
-    return schedule
-        .listReadyKeys()
+    return Stream.concat(schedule.listReadyKeys(), asyncCalls.listKeys().stream())
+        .distinct()
         .map(storage::readHeader)
         .mapToLong(header -> Math.max(0, header.rejectionEndSequence - header.firstSequence + 1))
         .sum();
@@ -374,6 +439,15 @@ public final class HeldKeys<O> implements HeldEvents {
         // The timer may have become due at any time since the failure.
         yield caller.fireTimer(
             domain, timestamp, Math.max(header.sourceTime, operator.getJobTimeMillis()));
+      }
+      case HeldItem.Event event when isStageAsync() -> {
+        AsyncCall<O> finished = requireNonNull(asyncCalls.findFinishedCall(started.key()));
+        O result = finished.getResult();
+        if (result == null) {
+          yield finished.getFailure();
+        }
+        converter.setMetadata(event, caller.getMetadata());
+        yield caller.emitResult(result);
       }
       case HeldItem.Event event -> {
         header.sourceTime = clocks.sourceTime();
@@ -410,6 +484,7 @@ public final class HeldKeys<O> implements HeldEvents {
       writeRejection(key, header, item);
       return resolveItem(key, header, item);
     }
+    asyncCalls.discardCalls(key);
     scheduleRetry(key, header);
     if (header.failureCount == 1) {
       keysByFailedItemId.put(header.id, key);
@@ -437,9 +512,17 @@ public final class HeldKeys<O> implements HeldEvents {
   private Outcome resolveItem(GroupedKey key, HeldKey header, HeldItem item) {
     if (item instanceof HeldItem.Event) {
       storage.deleteFirstEvent(key, header);
+      asyncCalls.removeFirstEvent(key);
     }
     keysByFailedItemId.remove(header.id);
     header.clearFailedItem();
+    if (isStageAsync()) {
+      if (header.getEventCount() == 0 && storage.findDueTimer(key, null) == null) {
+        storage.removeKey(key, header);
+        return Outcome.PROGRESS;
+      }
+      storage.resumeDeferral(header);
+    }
     storage.writeHeader(key, header);
     schedule.markReady(key);
     return Outcome.PROGRESS;
@@ -532,6 +615,8 @@ public final class HeldKeys<O> implements HeldEvents {
   /** Continues the stored retry schedules, except those of another job, which may work now. */
   private void rebuildIndexes(boolean areExceptionsDue) {
     areIndexesValid = true;
+    asyncCalls.discardKeyGroups(removedKeyGroups);
+    removedKeyGroups.clear();
     schedule.clear();
     burst.clearKeys();
     keysByFailedItemId.clear();
@@ -546,6 +631,7 @@ public final class HeldKeys<O> implements HeldEvents {
               (areExceptionsDue && header.failureKind == HeldKey.FailureKind.EXCEPTION)
                   || !header.jobFingerprint.equals(jobFingerprint);
           schedule.restoreKey(key, header, isDue, nowNanos, operator.getJobTimeMillis());
+          pending.restoreKey(key, header);
         });
   }
 }

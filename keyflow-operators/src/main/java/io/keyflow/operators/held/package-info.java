@@ -1,5 +1,5 @@
 /**
- * Holds the events and timers of keys whose call has failed (K8). The entry point is {@link
+ * Holds the events and timers of keys whose call has failed (K8), and the events that await an asynchronous call (K15). The entry point is {@link
  * HeldKeys}.
  */
 @NullMarked

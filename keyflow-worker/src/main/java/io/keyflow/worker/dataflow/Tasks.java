@@ -196,7 +196,8 @@ record Tasks(List<List<SourceTask<?>>> sources, List<List<KeyedTask<?>>> stages)
         environment.getClock(),
         tables,
         segments,
-        () -> environment.getRandom().nextLong());
+        () -> environment.getRandom().nextLong(),
+        environment.getBlockingExecutor());
   }
 
   private static <T extends MailboxTask> List<T> startThreads(

@@ -1,5 +1,6 @@
 package io.keyflow.worker.shuffle;
 
+import java.util.Map;
 import io.netty.buffer.ByteBuf;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -76,6 +77,16 @@ public final class InputOffsets {
       }
     }
     return true;
+  }
+
+  /** Lowers the next offsets of the splits that {@code maxOffsetsBySplit} has. */
+  public InputOffsets limitNextOffsets(Map<Integer, Long> maxOffsetsBySplit) {
+    var limited = new long[splits.length];
+    Arrays.setAll(
+        limited,
+        index ->
+            Math.min(nextOffsets[index], maxOffsetsBySplit.getOrDefault(splits[index], Long.MAX_VALUE)));
+    return new InputOffsets(isKnown, splits, limited, heldRanges);
   }
 
   public InputOffsets withHeldRanges(Collection<HeldRange> addedRanges) {

@@ -1,5 +1,6 @@
 package io.keyflow.worker.task.keyed;
 
+import io.keyflow.operators.async.AsyncCalls;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.keyflow.operators.KeyedOperator;
@@ -62,6 +63,7 @@ final class KeyedEpoch<O> {
   private final ChannelReader input;
   private final HeldEvents heldEvents;
   private final HeldEventDriver heldEventDriver;
+  private final AsyncCalls asyncCalls;
   private final StageClocks clocks;
   private final TimerGate timerGate;
   private final MemoryQuota.Account memoryAccount;
@@ -116,6 +118,11 @@ final class KeyedEpoch<O> {
     if (epoch.isRecovery()) {
       heldEvents.retryExceptions();
     }
+    asyncCalls = heldEvents.getAsyncCalls();
+    asyncCalls.setHost(
+        new AsyncCalls.Host(
+            definition.taskCount(), task::wakeUp, definition.blockingExecutor(), plan.isWarmUp()));
+    asyncCalls.setInputDueMillis(Progress.UNKNOWN_TIME);
     if (epoch.isRecovery()
         && plan.clocks().hasJobTimeMillis()
         && !plan.clocks().hasSnapshotTimes()) {
@@ -222,6 +229,7 @@ final class KeyedEpoch<O> {
             .mergeWith(isMemoryFull ? PauseRequest.SOURCES : PauseRequest.NONE));
     boolean areTablesCurrent = definition.tables().areCurrent();
     boolean areRetriesPaused = pauseRequest.includesRequest(PauseRequest.RETRIES);
+    asyncCalls.setPaused(pauseRequest.includesRequest(PauseRequest.SOURCES));
     if (!areRetriesPaused && areTablesCurrent) {
       heldEventDriver.applyDueItems(task.getAbandonedThreadCount());
     }
@@ -418,8 +426,10 @@ final class KeyedEpoch<O> {
     }
     statistics.setWatermarkMillis(clocks.getEventTimeMillis());
     timerGate.advanceInput(progress.dueMillis(), clocks.getProcessingMillis());
+    asyncCalls.setInputDueMillis(progress.dueMillis());
     if (progress.isReplayed() && !isInputReplayed) {
       isInputReplayed = true;
+      asyncCalls.markPendingEvents(); // An earlier attempt may have emitted their results (R4).
       replayTracker.recordMarker(clocks.getDueEventMillis());
       epoch.listener().onReplayMarker();
     }
@@ -427,7 +437,7 @@ final class KeyedEpoch<O> {
 
   private void forwardProgress(boolean areTimersPaused) {
     boolean hasCaughtUp = isInputCaughtUp && !heldEvents.hasDeferredKeys();
-    if (hasCaughtUp && replayTracker.tryFinishReplay(clocks)) {
+    if (hasCaughtUp && !asyncCalls.hasMarkedEvents() && replayTracker.tryFinishReplay(clocks)) {
       isProgressPending = true;
       epoch.listener().onLagDropped();
     }
@@ -444,10 +454,10 @@ final class KeyedEpoch<O> {
             ? Math.min(inputWatermark.timerLimitMillis(), clocks.getTimerLimitMillis())
             : Watermark.NO_TIMER_LIMIT;
     long dueMillis =
-        timerGate.computeOutputMillis(
+        Math.min(asyncCalls.getDueLimitMillis(), timerGate.computeOutputMillis(
             operator.getNextProcessingTimerMillis(),
             hasBlockedCalls(areTimersPaused),
-            clock.getElapsedNanos());
+            clock.getElapsedNanos()));
     long endMillis = getOutputEndMillis();
     if (!isProgressPending
         && endMillis == forwardedEndMillis

@@ -1,5 +1,6 @@
 package io.keyflow.worker.task.keyed;
 
+import java.util.concurrent.Executor;
 import static java.util.Objects.requireNonNull;
 
 import io.keyflow.api.graph.StageNode;
@@ -54,7 +55,8 @@ public final class KeyedTask<O> extends MailboxTask implements HeldEventHandler 
       Clock clock,
       ReferenceTables tables,
       SegmentStore segments,
-      LongSupplier segmentNonces) {}
+      LongSupplier segmentNonces,
+      Executor blockingExecutor) {}
 
   /** Each may occupy a core until the process ends. */
   public static final int MAX_ABANDONED_THREAD_COUNT = 4;

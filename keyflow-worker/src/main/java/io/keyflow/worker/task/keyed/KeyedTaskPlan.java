@@ -23,6 +23,11 @@ public record KeyedTaskPlan(
     StageWatermark clocks,
     ChannelReader input,
     Map<Integer, ChannelWriter> channelsByStage) {
+  /** Returns whether the epoch's results are discarded. */
+  boolean isWarmUp() {
+    return durableCheckpointId.equals(CheckpointId.NONE);
+  }
+
   KeyedTaskPlan withClocks(StageWatermark newClocks) {
     return new KeyedTaskPlan(
         epoch,

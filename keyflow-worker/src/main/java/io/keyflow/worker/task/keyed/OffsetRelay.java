@@ -1,5 +1,8 @@
 package io.keyflow.worker.task.keyed;
 
+import java.util.Map;
+import java.util.HashMap;
+import io.keyflow.operators.record.RecordOrigin;
 import io.keyflow.operators.held.HeldEvents;
 import io.keyflow.protocol.manifest.SplitId;
 import io.keyflow.runtime.Clock;
@@ -10,7 +13,8 @@ import java.util.List;
 
 /**
  * Passes the {@link InputOffsets} of one epoch of a keyed task to its readers and to later stages
- * (Q5). Those stages lack the output of held events, which are therefore excepted.
+ * (Q5). Those stages lack the output of held events, which are therefore excepted. Their
+ * offsets end before the first event that awaits an asynchronous call.
  *
  * <p>Thread ownership: the keyed task's thread.
  */
@@ -59,28 +63,33 @@ final class OffsetRelay {
   /** Returns whether {@link #getOutputOffsets} has changed. */
   boolean updateOutputOffsets() {
     long heldBytes = heldEvents.getSizeBytes();
-    if ((!hasInputChanged && heldBytes == listedHeldBytes)
+    if (!inputOffsets.isKnown()
+        || (!hasInputChanged && heldBytes == listedHeldBytes)
         || heldBytes > MAX_LISTED_HELD_BYTES
         || (heldBytes > 0 && clock.getElapsedNanos() < nextListingNanos)) {
       return false;
     }
     hasInputChanged = false;
     listedHeldBytes = heldBytes;
-    outputOffsets = heldBytes == 0 ? inputOffsets : inputOffsets.withHeldRanges(listHeldRecords());
+    outputOffsets = heldBytes == 0 ? inputOffsets : excludeHeldRecords();
     return true;
   }
 
-  private List<HeldRange> listHeldRecords() {
+  private InputOffsets excludeHeldRecords() {
     long startNanos = clock.getElapsedNanos();
     List<HeldRange> records = new ArrayList<>();
+    Map<Integer, Long> firstPendingOffsets = new HashMap<>();
     heldEvents.visitEventOrigins(
-        (origin, offset) -> {
-          var id = SplitId.newBuilder().setSource(origin.source()).setSplit(origin.partition());
-          records.add(new HeldRange(plan.epoch().splits().getNumber(id.build()), offset, offset));
-        });
+        (origin, offset) -> records.add(new HeldRange(findSplit(origin), offset, offset)),
+        (origin, offset) -> firstPendingOffsets.merge(findSplit(origin), offset, Math::min));
     long endNanos = clock.getElapsedNanos();
     nextListingNanos = endNanos + IDLE_TIME_PER_LISTING_TIME * (endNanos - startNanos);
-    return records;
+    return inputOffsets.limitNextOffsets(firstPendingOffsets).withHeldRanges(records);
+  }
+
+  private int findSplit(RecordOrigin origin) {
+    var id = SplitId.newBuilder().setSource(origin.source()).setSplit(origin.partition());
+    return plan.epoch().splits().getNumber(id.build());
   }
 
   private void publishOffsets() {

@@ -194,9 +194,11 @@ final class StageClocks {
     }
     recordExpiryLimits();
     recordDelayedCalls();
+    long limitMillis =
+        Math.min(admittedMillis, operator.getHeldEvents().getAsyncCalls().getSourceTimeLimit());
     // It never decreases, so a later task that skips a barrier does not stay behind the others.
     forwardedSourceMillis =
-        Math.max(forwardedSourceMillis, Math.min(barrier.sourceTimeMillis(), admittedMillis));
+        Math.max(forwardedSourceMillis, Math.min(barrier.sourceTimeMillis(), limitMillis));
     return barrier.limitSourceTime(forwardedSourceMillis);
   }
 

@@ -1,0 +1,140 @@
+package io.keyflow.operators.held;
+
+import static java.util.Objects.requireNonNull;
+
+import io.keyflow.api.AsyncOptions;
+import io.keyflow.api.codec.ByteReader;
+import io.keyflow.api.graph.AsyncMapping;
+import io.keyflow.api.graph.StageNode;
+import io.keyflow.operators.StageOperator;
+import io.keyflow.operators.async.CallScheduler;
+import io.keyflow.operators.call.CallGuard;
+import io.keyflow.state.store.GroupedKey;
+import java.util.concurrent.CompletionStage;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Connects the stored events of a {@code mapAsync} stage to their calls. Such a stage stores every
+ * event as a held one, and its key {@linkplain HeldKey#isDeferred is deferred} until a call fails.
+ *
+ * <p>Thread ownership: the keyed task.
+ */
+final class PendingEvents<O> {
+  private final StageNode<O> stage;
+  private final @Nullable AsyncMapping<?, O> mapping;
+  private final StageOperator<O> operator;
+  private final HeldKeyStorage storage;
+  private final HeldEventConverter<O> converter;
+  private final CallScheduler<O> calls;
+
+  /** {@code firstCallListener} gets each key whose first event can be applied. */
+  PendingEvents(
+      StageNode<O> stage,
+      StageOperator<O> operator,
+      HeldKeyStorage storage,
+      HeldEventConverter<O> converter,
+      Consumer<GroupedKey> firstCallListener) {
+    this.stage = stage;
+    this.operator = operator;
+    this.storage = storage;
+    this.converter = converter;
+    mapping = stage.timerFunction() instanceof AsyncMapping<?, O> function ? function : null;
+    calls =
+        new CallScheduler<>(
+            mapping == null ? AsyncOptions.DEFAULT : mapping.options(),
+            this::startAttempt,
+            firstCallListener);
+  }
+
+  boolean isStageAsync() {
+    return mapping != null;
+  }
+
+  CallScheduler<O> getCalls() {
+    return calls;
+  }
+
+  /** Stores an event that has arrived. {@code header} is that of its key, and may be a new one. */
+  void addEvent(GroupedKey key, HeldKey header, HeldItem.Event event, long readUpToMillis) {
+    HeldItem.Event timedEvent = event.withInputTimes(readUpToMillis, calls.getInputDueMillis());
+    storage.getInputTimes().rememberPresentTime();
+    storage.storeItem(key, header, timedEvent);
+    storage.writeHeader(key, header);
+    if (header.failureCount == 0 && !calls.tryExtendRequest(key, header.nextSequence)) {
+      requestCalls(
+          key,
+          header,
+          header.getEventCount() == 1
+              ? timedEvent
+              : requireNonNull(storage.readFirstEvent(key, header)));
+    }
+  }
+
+  /** Requests the calls of a key that a rollback or a handoff has brought, unless it has failed. */
+  void restoreKey(GroupedKey key, HeldKey header) {
+    if (isStageAsync() && header.failureCount == 0 && header.getEventCount() > 0) {
+      requestCalls(key, header, requireNonNull(storage.readFirstEvent(key, header)));
+    }
+  }
+
+  /**
+   * Returns whether the call of the key's {@code firstEvent} has finished, and otherwise requests
+   * it. Later stages no longer wait for the key's earlier events.
+   */
+  boolean pollFirstCall(GroupedKey key, HeldKey header, HeldItem.Event firstEvent) {
+    storage.advanceLimits(key, header, firstEvent);
+    requestCalls(key, header, firstEvent);
+    return calls.findFinishedCall(key) != null;
+  }
+
+  private void requestCalls(GroupedKey key, HeldKey header, HeldItem.Event firstEvent) {
+    calls.requestCalls(
+        key,
+        header.firstSequence,
+        header.nextSequence,
+        new CallScheduler.Arrival(
+            firstEvent.sourceTimestamp(),
+            firstEvent.clocks().processingTime(),
+            firstEvent.clocks().sourceTime()),
+        header.failureCount > 0);
+  }
+
+  private CallScheduler.Start<O> startAttempt(
+      GroupedKey key,
+      long sequence,
+      boolean isRetry,
+      BiConsumer<@Nullable O, @Nullable Throwable> completionListener) {
+    HeldItem.Event event = requireNonNull(storage.readEvent(key, sequence));
+    byte[] payload;
+    try {
+      payload = event.convertPayload(converter.getInputSchemas().get(converter.findInputIndex(event)));
+    } catch (RuntimeException e) {
+      return new CallScheduler.Start<>(null, e);
+    }
+    CallGuard guard = operator.getCaller().getGuard();
+    if (isRetry) {
+      guard.markNextCallAsRetry();
+    }
+    CompletionStage<O> result = null;
+    Throwable failure = null;
+    try {
+      guard.beginCall();
+      result = invokeFunction(requireNonNull(mapping), payload);
+      var _ = result.whenComplete(completionListener);
+    } catch (Throwable e) {
+      failure = e;
+    }
+    return new CallScheduler.Start<>(result, guard.endCall(failure));
+  }
+
+  @SuppressWarnings("unchecked") // mapAsync has given the function and the input the same type.
+  private <I> CompletionStage<O> invokeFunction(AsyncMapping<I, O> typedMapping, byte[] payload)
+      throws Exception {
+    var event = (I) stage.inputs().getFirst().codec().decode(new ByteReader(payload));
+    return requireNonNull(
+        typedMapping.function().startCall(event),
+        "The function returned null, expected a CompletionStage");
+  }
+}
