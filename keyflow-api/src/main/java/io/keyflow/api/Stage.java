@@ -1,6 +1,5 @@
 package io.keyflow.api;
 
-import io.keyflow.api.graph.AsyncMapping;
 import static java.util.stream.Collectors.toSet;
 
 import io.keyflow.api.builtin.BuiltInFunction;
@@ -9,6 +8,7 @@ import io.keyflow.api.function.KeyedFunction;
 import io.keyflow.api.function.ParameterizedViewFunction;
 import io.keyflow.api.function.TimerFunction;
 import io.keyflow.api.function.ViewFunction;
+import io.keyflow.api.graph.AsyncMapping;
 import io.keyflow.api.graph.Edge;
 import io.keyflow.api.graph.IndexNode;
 import io.keyflow.api.graph.InputOrigins;

@@ -1,6 +1,5 @@
 package io.keyflow.operators;
 
-import io.keyflow.state.store.KeyTransaction;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.keyflow.api.evolution.StageSchema;
@@ -30,6 +29,7 @@ import io.keyflow.state.StateStatistics;
 import io.keyflow.state.cold.ColdAddress;
 import io.keyflow.state.store.ColdKeys;
 import io.keyflow.state.store.GroupedKey;
+import io.keyflow.state.store.KeyTransaction;
 import io.keyflow.state.store.KeyedStore;
 import java.util.ArrayList;
 import java.util.List;

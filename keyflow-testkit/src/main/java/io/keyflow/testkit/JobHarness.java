@@ -1,11 +1,10 @@
 package io.keyflow.testkit;
 
-import java.util.concurrent.Semaphore;
-import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import io.keyflow.api.FailurePolicy;
 import io.keyflow.api.Job;
@@ -46,6 +45,7 @@ import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
+import java.util.concurrent.Semaphore;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
@@ -88,7 +88,8 @@ public final class JobHarness implements AutoCloseable {
     router = new RecordRouter(graph);
     graph.tables().forEach(this::loadEmptyTable);
     for (StageNode<?> stage : graph.stages()) {
-      stages.add(new StageRunner<>(stage, stages.size(), router, jobFingerprint, completedCalls::release));
+      stages.add(
+          new StageRunner<>(stage, stages.size(), router, jobFingerprint, completedCalls::release));
     }
     for (SourceNode<?> source : graph.sources()) {
       if (source.eventTime() != null) {

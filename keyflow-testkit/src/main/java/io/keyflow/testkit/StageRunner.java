@@ -1,19 +1,19 @@
 package io.keyflow.testkit;
 
-import io.keyflow.operators.async.AsyncCalls;
-import io.keyflow.api.graph.AsyncMapping;
-import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import io.keyflow.api.codec.ByteWriter;
 import io.keyflow.api.evolution.JobSchema;
 import io.keyflow.api.evolution.StageSchema;
+import io.keyflow.api.graph.AsyncMapping;
 import io.keyflow.api.graph.IndexNode;
 import io.keyflow.api.graph.StageNode;
 import io.keyflow.api.graph.View;
 import io.keyflow.operators.KeyedOperator;
 import io.keyflow.operators.KeyedOperatorFactory;
+import io.keyflow.operators.async.AsyncCalls;
 import io.keyflow.operators.call.CallGuard;
 import io.keyflow.operators.held.HeldEventDescription;
 import io.keyflow.operators.held.HeldEvents;
@@ -43,7 +43,12 @@ final class StageRunner<O> implements AutoCloseable {
   private ViewReader viewReader;
   private long checkpointId;
 
-  StageRunner(StageNode<O> stage, int stageIndex, RecordRouter router, String jobFingerprint, Runnable completionListener) {
+  StageRunner(
+      StageNode<O> stage,
+      int stageIndex,
+      RecordRouter router,
+      String jobFingerprint,
+      Runnable completionListener) {
     this.completionListener = completionListener;
     this.stage = stage;
     this.inputBatch = router.getInputBatch(stageIndex);
@@ -122,7 +127,10 @@ final class StageRunner<O> implements AutoCloseable {
     return operator.getNextProcessingTimerMillis();
   }
 
-  /** Returns the time of the next timeout or retry of an asynchronous call, or {@code Long.MAX_VALUE}. */
+  /**
+   * Returns the time of the next timeout or retry of an asynchronous call, or {@code
+   * Long.MAX_VALUE}.
+   */
   long getNextCallDeadlineMillis() {
     long dueNanos = getHeldEvents().getNextDueNanos();
     return dueNanos != Long.MAX_VALUE && stage.timerFunction() instanceof AsyncMapping
@@ -215,6 +223,8 @@ final class StageRunner<O> implements AutoCloseable {
     factory = new KeyedOperatorFactory<>(stage, newSchema, 0);
     operator = factory.createOperator(output, new CallGuard(), jobFingerprint);
     viewReader = operator.createViewReader();
-    getHeldEvents().getAsyncCalls().setHost(new AsyncCalls.Host(1, completionListener, Runnable::run, false));
+    getHeldEvents()
+        .getAsyncCalls()
+        .setHost(new AsyncCalls.Host(1, completionListener, Runnable::run, false));
   }
 }

@@ -140,7 +140,11 @@ class AsyncCallTest {
       assertThat(harness.getHeldEvents())
           .containsExactly(
               new HeldEvent(
-                  "calls", "a", "{\"parcel\":\"a\",\"time\":1}", "java.io.IOException: refused", 3));
+                  "calls",
+                  "a",
+                  "{\"parcel\":\"a\",\"time\":1}",
+                  "java.io.IOException: refused",
+                  3));
       harness.advanceTime(Duration.ofMillis(250));
       completeRequests(harness, 3);
       completeRequests(harness, 5, 4);
@@ -189,7 +193,8 @@ class AsyncCallTest {
               case 1 -> throw new IOException("thrown");
               case 2 -> null;
               case 3 -> completedFuture(null);
-              case 4 -> CompletableFuture.<Scan>failedFuture(new IOException("failed")).thenApply(x -> x);
+              case 4 ->
+                  CompletableFuture.<Scan>failedFuture(new IOException("failed")).thenApply(x -> x);
               default -> completedFuture(scan);
             };
     Job job =

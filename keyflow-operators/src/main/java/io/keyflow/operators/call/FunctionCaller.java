@@ -103,7 +103,9 @@ public final class FunctionCaller<O> {
     return finishCall(checkMissingState(guard.endCall(failure)));
   }
 
-  /** Emits the result of an event's asynchronous call, for which the caller has set the metadata. */
+  /**
+   * Emits the result of an event's asynchronous call, for which the caller has set the metadata.
+   */
   public @Nullable Throwable emitResult(O result) {
     Throwable failure = null;
     try {

@@ -57,8 +57,9 @@ public interface HeldEvents {
   long getWatermarkLimit();
 
   /**
-   * Returns whether keys are held that neither have failed nor await a call. Their events are due at
-   * once. They come from a checkpoint of release 0.2.1, or of a job whose stage used {@code mapAsync}.
+   * Returns whether keys are held that neither have failed nor await a call. Their events are due
+   * at once. They come from a checkpoint of release 0.2.1, or of a job whose stage used {@code
+   * mapAsync}.
    */
   boolean hasDeferredKeys();
 
@@ -92,7 +93,8 @@ public interface HeldEvents {
 
   /**
    * Passes the origin and the source offset of every event that has failed, or waits behind a
-   * failure, to {@code heldVisitor}, and of the others that await a call to {@code pendingVisitor}. A resubmitted event without a split has an origin of empty names.
+   * failure, to {@code heldVisitor}, and of the others that await a call to {@code pendingVisitor}.
+   * A resubmitted event without a split has an origin of empty names.
    */
   void visitEventOrigins(
       ObjLongConsumer<RecordOrigin> heldVisitor, ObjLongConsumer<RecordOrigin> pendingVisitor);

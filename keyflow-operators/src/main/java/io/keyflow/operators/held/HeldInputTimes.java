@@ -1,13 +1,11 @@
 package io.keyflow.operators.held;
 
 import io.keyflow.operators.async.TimeMultiset;
-import java.util.LinkedHashMap;
-import java.util.SequencedMap;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.NavigableMap;
-import java.util.TreeMap;
+import java.util.SequencedMap;
 
 /**
  * The times up to which a stage had all its input when each held key failed (Q3). A key stores a

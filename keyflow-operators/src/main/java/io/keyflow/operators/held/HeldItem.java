@@ -53,8 +53,8 @@ public sealed interface HeldItem {
    * @param sourceTimestamp the job time of its arrival, if it {@link #hasJobTime}
    * @param origin null if the event derives from a timer
    * @param schema the stored form of the payload's schema
-   * @param readUpToMillis the wall-clock time up to which a {@code mapAsync} stage had all its input
-   *     at the event's arrival (Q3); 0 in another stage
+   * @param readUpToMillis the wall-clock time up to which a {@code mapAsync} stage had all its
+   *     input at the event's arrival (Q3); 0 in another stage
    */
   @SuppressWarnings("ArrayRecordComponent")
   record Event(

@@ -1,20 +1,16 @@
 package io.keyflow.operators.held;
 
-import io.keyflow.operators.async.TimeMultiset;
 import static java.util.Objects.requireNonNull;
 
 import io.keyflow.api.graph.TimerChain;
 import io.keyflow.api.time.TimeDomain;
+import io.keyflow.operators.async.TimeMultiset;
 import io.keyflow.operators.call.FunctionContext;
 import io.keyflow.state.store.GroupedKey;
 import io.keyflow.state.store.KeyedStore;
 import java.util.List;
-import java.util.Map;
-import java.util.NavigableMap;
 import java.util.NavigableSet;
-import java.util.TreeMap;
 import java.util.function.BiConsumer;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**

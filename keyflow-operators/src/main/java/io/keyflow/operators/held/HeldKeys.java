@@ -1,10 +1,5 @@
 package io.keyflow.operators.held;
 
-import io.keyflow.operators.async.AsyncCall;
-import io.keyflow.operators.async.AsyncCalls;
-import io.keyflow.operators.async.CallScheduler;
-import java.util.BitSet;
-import java.util.stream.Stream;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
@@ -13,6 +8,9 @@ import io.keyflow.api.graph.StageNode;
 import io.keyflow.api.graph.TimerChain;
 import io.keyflow.api.time.TimeDomain;
 import io.keyflow.operators.StageOperator;
+import io.keyflow.operators.async.AsyncCall;
+import io.keyflow.operators.async.AsyncCalls;
+import io.keyflow.operators.async.CallScheduler;
 import io.keyflow.operators.call.FunctionCaller;
 import io.keyflow.operators.call.FunctionContext;
 import io.keyflow.operators.record.KeyedFunctionException;
@@ -25,12 +23,14 @@ import io.keyflow.state.store.ColdKeyException;
 import io.keyflow.state.store.GroupedKey;
 import io.keyflow.state.store.KeyedStore;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.ObjLongConsumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -274,13 +274,17 @@ public final class HeldKeys<O> implements HeldEvents {
   @Override
   public long getNextDueNanos() {
     rebuildIndexesIfInvalid();
-    return Math.min(asyncCalls.getNextDueNanos(), Math.min(burst.getNextDueNanos(), schedule.getNextDueNanos()));
+    return Math.min(
+        asyncCalls.getNextDueNanos(),
+        Math.min(burst.getNextDueNanos(), schedule.getNextDueNanos()));
   }
 
   @Override
   public long getLatestFirstFailureMillis() {
     rebuildIndexesIfInvalid();
-    return storage.getKeyCount() == storage.getDeferredKeyCount() ? Long.MIN_VALUE : latestFirstFailureMillis;
+    return storage.getKeyCount() == storage.getDeferredKeyCount()
+        ? Long.MIN_VALUE
+        : latestFirstFailureMillis;
   }
 
   @Override
@@ -369,11 +373,13 @@ public final class HeldKeys<O> implements HeldEvents {
   }
 
   @Override
-  public void visitEventOrigins(ObjLongConsumer<RecordOrigin> heldVisitor, ObjLongConsumer<RecordOrigin> pendingVisitor) {
+  public void visitEventOrigins(
+      ObjLongConsumer<RecordOrigin> heldVisitor, ObjLongConsumer<RecordOrigin> pendingVisitor) {
     rebuildIndexesIfInvalid();
     storage.visitEvents(
         (header, event) -> {
-          ObjLongConsumer<RecordOrigin> visitor = isStageAsync() && header.failureCount == 0 ? pendingVisitor : heldVisitor;
+          ObjLongConsumer<RecordOrigin> visitor =
+              isStageAsync() && header.failureCount == 0 ? pendingVisitor : heldVisitor;
           if (event.origin() != null || ResubmittedOffsets.hasMark(event.sourceOffset())) {
             visitor.accept(
                 event.origin() == null ? new RecordOrigin("", "") : event.origin(),

@@ -109,7 +109,8 @@ final class PendingEvents<O> {
     HeldItem.Event event = requireNonNull(storage.readEvent(key, sequence));
     byte[] payload;
     try {
-      payload = event.convertPayload(converter.getInputSchemas().get(converter.findInputIndex(event)));
+      payload =
+          event.convertPayload(converter.getInputSchemas().get(converter.findInputIndex(event)));
     } catch (RuntimeException e) {
       return new CallScheduler.Start<>(null, e);
     }

@@ -97,6 +97,22 @@ class InputRangeScenarioTest extends SimulationScenario {
   }
 
   @Test
+  void pendingCallsDelayTheEndOfLaterStagesAndOfTheJob() {
+    startBoundedJob(JobShape.ofInput(StartingOffsets.earliest(), true).withCalls());
+    cluster.getProducer().getCallService().setMaxDelay(Duration.ofMillis(550));
+    driver.waitUntil(() -> "all input", () -> getReadPercent() == 100);
+    driver.waitForCheckpoint();
+
+    assertThat(driver.getStatus().finished()).isFalse();
+    assertThat(cluster.getMetadata().getInput().getWatermarksList())
+        .filteredOn(StageWatermark::hasInputEndMillis)
+        .extracting(StageWatermark::getStage)
+        .containsExactlyInAnyOrder(CountingJob.KEY_STAGE, CountingJob.CALL_STAGE);
+    new FaultInjector(cluster).injectFault(FaultKind.KILL_WORKER, Duration.ofSeconds(2));
+    verifyFinishedJob();
+  }
+
+  @Test
   void finishedJobAnswersWithoutLagWhileItsSourceIsDown() {
     startBoundedJob();
     waitUntilFinished();
@@ -183,7 +199,10 @@ class InputRangeScenarioTest extends SimulationScenario {
 
   /** The workers need several seconds for the backlog, during which the source keeps growing. */
   private void startBoundedJob() {
-    var shape = JobShape.ofInput(StartingOffsets.earliest(), true);
+    startBoundedJob(JobShape.ofInput(StartingOffsets.earliest(), true));
+  }
+
+  private void startBoundedJob(JobShape shape) {
     createCluster(new ClusterSpec(3, 1, SPLIT_COUNT, shape, Map.of()));
     cluster.getWorkers().forEach(worker -> worker.setRecordCost(Duration.ofMillis(5)));
     cluster.getSource().setPollSize(2, false);

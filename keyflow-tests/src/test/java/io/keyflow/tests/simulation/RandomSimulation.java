@@ -12,6 +12,7 @@ import io.keyflow.tests.simulation.cluster.SimulatedMemberOperator;
 import io.keyflow.tests.simulation.cluster.SimulatedOperator;
 import io.keyflow.tests.simulation.fault.DiskFaults;
 import io.keyflow.tests.simulation.fault.FaultSchedule;
+import io.keyflow.tests.simulation.workload.CallService;
 import io.keyflow.tests.simulation.workload.JobShape;
 import io.keyflow.testsupport.runtime.EventQueue;
 import java.time.Duration;
@@ -45,6 +46,11 @@ public record RandomSimulation(long seed, int workerCount) {
    * keys.
    */
   public static final long FIRST_INDEX_SEED = 3_000_000_000L;
+
+  /**
+   * From this seed on, a billion runs have a {@code mapAsync} stage, and half of them deployments.
+   */
+  public static final long FIRST_ASYNC_SEED = 4_000_000_000L;
 
   /**
    * From this seed on, a billion runs have windows and joins, half of them deployments, and a
@@ -135,6 +141,9 @@ public record RandomSimulation(long seed, int workerCount) {
       if (hasColdKeys() && events.drawBoolean(0.7)) {
         new DiskFaults(cluster).startRandomFaults(FAULT_PERIOD);
       }
+      if (hasCalls()) {
+        startCallFaults(cluster);
+      }
       int faultCount = schedule.runFaults(FAULT_PERIOD);
       events.scheduleRepeatedly(
           () -> Duration.ofSeconds(5), new SimulatedOperator(cluster)::retryTimedOutEvents);
@@ -178,8 +187,30 @@ public record RandomSimulation(long seed, int workerCount) {
     return seed / 1_000_000_000 == FIRST_WINDOW_SEED / 1_000_000_000;
   }
 
+  private void startCallFaults(SimulatedCluster cluster) {
+    EventQueue events = cluster.getEvents();
+    CallService service = cluster.getProducer().getCallService();
+    service.setFaultProbability(events.drawElement(List.of(0.0, 0.01, 0.05)));
+    service.setMaxDelay(Duration.ofMillis(events.drawElement(List.of(10, 80, 500))));
+    if (events.drawBoolean(0.2)) {
+      events.schedule(
+          events.drawMillis(0, 6000),
+          () -> service.getOutage().activateFor(events.drawMillis(100, 4000)));
+    }
+    events.schedule(
+        FAULT_PERIOD,
+        () -> {
+          service.setFaultProbability(0);
+          service.setMaxDelay(Duration.ofMillis(20));
+        });
+  }
+
+  private boolean hasCalls() {
+    return seed / 1_000_000_000 == FIRST_ASYNC_SEED / 1_000_000_000;
+  }
+
   private boolean hasDeployments() {
-    if (hasWindows()) {
+    if (hasCalls() || hasWindows()) {
       return seed / 2 % 2 == 0;
     }
     if (hasIndexes()) {
@@ -204,6 +235,17 @@ public record RandomSimulation(long seed, int workerCount) {
 
   private boolean hasFrequentMoves() {
     return seed % 3 == 0;
+  }
+
+  private JobShape drawShape(RandomGenerator random) {
+    var shape =
+        new JobShape(
+            random.nextBoolean(),
+            random.nextBoolean(),
+            random.nextBoolean(),
+            seed % 17 < 9,
+            hasIndexes());
+    return hasCalls() ? shape.withCalls() : shape;
   }
 
   private ClusterSpec drawSpec(EventQueue events) {
@@ -254,14 +296,7 @@ public record RandomSimulation(long seed, int workerCount) {
         workerCount == 0 ? events.drawElement(List.of(1, 2, 3, 3, 4, 4, 5, 7)) : workerCount,
         random.nextInt(1, 4),
         random.nextInt(1, Math.max(5, workerCount)),
-        hasWindows()
-            ? JobShape.ofWindows()
-            : new JobShape(
-                random.nextBoolean(),
-                random.nextBoolean(),
-                random.nextBoolean(),
-                seed % 17 < 9,
-                hasIndexes()),
+        hasWindows() ? JobShape.ofWindows() : drawShape(random),
         settings,
         seed % 7 < 3);
   }

@@ -1,6 +1,5 @@
 package io.keyflow.worker.shuffle;
 
-import java.util.Map;
 import io.netty.buffer.ByteBuf;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -8,6 +7,7 @@ import java.util.Arrays;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -85,7 +85,8 @@ public final class InputOffsets {
     Arrays.setAll(
         limited,
         index ->
-            Math.min(nextOffsets[index], maxOffsetsBySplit.getOrDefault(splits[index], Long.MAX_VALUE)));
+            Math.min(
+                nextOffsets[index], maxOffsetsBySplit.getOrDefault(splits[index], Long.MAX_VALUE)));
     return new InputOffsets(isKnown, splits, limited, heldRanges);
   }
 

@@ -52,6 +52,10 @@ public final class AnswerChecker {
   private final NavigableMap<Long, OwnershipChecker> owners = new TreeMap<>();
   private final Map<List<String>, Answer> latestAnswers = new HashMap<>();
   private final SourceConfig config;
+
+  /** Whether the groups follow a {@code mapAsync} stage. */
+  private final boolean hasCalls;
+
   private final RollbackChecker rollbacks;
   private final Map<Integer, Long> checkpointedOffsets = new HashMap<>();
 
@@ -66,8 +70,10 @@ public final class AnswerChecker {
   private Map<Integer, Long> durableOffsets = Map.of();
   private long answerCount;
 
-  public AnswerChecker(EventQueue events, InputProducer producer, SourceConfig config) {
+  public AnswerChecker(
+      EventQueue events, InputProducer producer, SourceConfig config, boolean hasCalls) {
     this.config = config;
+    this.hasCalls = hasCalls;
     rollbacks = new RollbackChecker(events);
     this.events = events;
     this.producer = producer;
@@ -215,16 +221,12 @@ public final class AnswerChecker {
 
   /** Q5: the answer has the named records, and those before them that are not held. */
   public void checkPositions(Answer answer, Map<Integer, Long> offsetsBySplit) {
-    AttemptHistory attempt = getActivatedAttempt();
     Totals minimum =
         sumEvents(
             answer,
             event -> {
               long offset = offsetsBySplit.getOrDefault(event.split(), -1L);
-              boolean mayBeHeld =
-                  attempt.mayHoldRecord(event)
-                      || (!answer.stage().equals(CountingJob.KEY_STAGE)
-                          && attempt.mayHoldKey(CountingJob.KEY_STAGE, event.key()));
+              boolean mayBeHeld = mayBeHeldBefore(answer.stage(), event);
               return event.offset() == offset || (event.offset() < offset && !mayBeHeld);
             });
     events.checkInvariant(
@@ -251,14 +253,7 @@ public final class AnswerChecker {
    * Follows {@link #checkAnswer}. {@code isCaughtUp} is whether the worker answers for all keys.
    */
   public void checkRollback(long incarnation, Answer answer, boolean isCaughtUp) {
-    AttemptHistory attempt = getActivatedAttempt();
-    Totals mayBeHeld =
-        sumEvents(
-            answer,
-            event ->
-                attempt.mayHoldRecord(event)
-                    || (!answer.stage().equals(CountingJob.KEY_STAGE)
-                        && attempt.mayHoldKey(CountingJob.KEY_STAGE, event.key())));
+    Totals mayBeHeld = sumEvents(answer, event -> mayBeHeldBefore(answer.stage(), event));
     rollbacks.checkAnswer(incarnation, answer, isCaughtUp, mayBeHeld.count() > 0);
   }
 
@@ -284,19 +279,26 @@ public final class AnswerChecker {
     return offsets;
   }
 
-  /** A group lacks what the first stage holds. Its lag must say so. */
+  private boolean mayBeHeldBefore(String stage, InputEvent event) {
+    AttemptHistory attempt = getActivatedAttempt();
+    return attempt.mayHoldRecord(event)
+        || (!stage.equals(CountingJob.KEY_STAGE)
+            && (attempt.mayHoldKey(CountingJob.KEY_STAGE, event.key())
+                || producer.getCallService().mayHoldKey(event.key())));
+  }
+
+  /** A group lacks what is held before it, or awaits its call. Its lag must say so. */
   private void checkRequiredInput(ReadStart start, Answer answer) {
     AttemptHistory attempt = getActivatedAttempt();
-    boolean isKeyStage = answer.stage().equals(CountingJob.KEY_STAGE);
+    boolean mayAwaitCalls = hasCalls && !answer.stage().equals(CountingJob.KEY_STAGE);
     Totals minimum =
         sumEvents(
             answer,
             event ->
                 start.checkpoint().isApplied(answer.stage(), event)
                     || (attempt.isRequired(event)
-                        && !attempt.mayHoldRecord(event)
-                        && (isKeyStage
-                            || !attempt.mayHoldKey(CountingJob.KEY_STAGE, event.key()))));
+                        && !mayAwaitCalls
+                        && !mayBeHeldBefore(answer.stage(), event)));
     events.checkInvariant(
         answer.totals().count() > minimum.count() || answer.totals().hasSameEvents(minimum),
         () ->
@@ -320,7 +322,7 @@ public final class AnswerChecker {
                 answer,
                 event ->
                     start.checkpoint().isApplied(answer.stage(), event)
-                        || (attempt.getInputMillis(event) <= maxInputMillis
+                        || (attempt.getInputMillis(event, hasCalls) <= maxInputMillis
                             && !attempt.mayHoldRecord(event)
                             && (isLagConfirmed
                                 || (!hasWallClockJumped && attempt.isDated(event.split())))))

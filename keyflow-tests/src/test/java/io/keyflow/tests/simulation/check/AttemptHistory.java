@@ -129,12 +129,13 @@ final class AttemptHistory {
   }
 
   /** Returns when {@code event} became input of the job, or {@code Long.MAX_VALUE}. */
-  long getInputMillis(InputEvent event) {
+  long getInputMillis(InputEvent event, boolean mayAwaitCall) {
     if (predecessor != null
         && predecessor.splitStartMillis.containsKey(event.split())
         && event.offset() < restoredOffsets.getOrDefault(event.split(), 0L)
-        && restoredHeldKeys.contains(List.of(CountingJob.KEY_STAGE, event.key()))) {
-      return predecessor.getInputMillis(event);
+        && (mayAwaitCall
+            || restoredHeldKeys.contains(List.of(CountingJob.KEY_STAGE, event.key())))) {
+      return predecessor.getInputMillis(event, mayAwaitCall);
     }
     return Math.max(
         event.timeMillis(), splitStartMillis.getOrDefault(event.split(), Long.MAX_VALUE));

@@ -27,6 +27,8 @@ public record CheckpointContent(
     return event.offset() < offsets.getOrDefault(event.split(), 0L)
         && !heldRecords.contains(event)
         && !getHeldEvents(CountingJob.KEY_STAGE).contains(event)
+        && (stage.equals(CountingJob.KEY_STAGE)
+            || !getHeldEvents(CountingJob.CALL_STAGE).contains(event))
         && !getHeldEvents(stage).contains(event);
   }
 }

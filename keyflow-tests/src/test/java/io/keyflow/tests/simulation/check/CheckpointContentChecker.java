@@ -91,6 +91,16 @@ record CheckpointContentChecker(
           deployments.checkAuditState(checkpointId, readEntries(reader, stage), offsets);
           continue;
         }
+        if (stage.name().equals(CountingJob.CALL_STAGE)) {
+          List<InputEvent> pendingEvents =
+              readEntries(reader, stage).stream()
+                  .map(entry -> parseEvent(entry.get("held_event").get("value").get("event")))
+                  .filter(event -> !event.isTimerOutput())
+                  .toList();
+          heldEvents.addAll(pendingEvents);
+          heldEventsByStage.put(stage.name(), Set.copyOf(pendingEvents));
+          continue;
+        }
         int upstreamCount = heldEvents.size();
         Map<String, Totals> stored = readTotals(reader, stage, heldEvents);
         heldEventsByStage.put(

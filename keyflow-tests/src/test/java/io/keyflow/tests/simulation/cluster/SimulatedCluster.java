@@ -93,6 +93,7 @@ public final class SimulatedCluster implements AutoCloseable {
     producer =
         new InputProducer(events, source, spec.job(), spec.getKeyGroupCount(), spec.getKeyCount());
     timeChecker = new TimeChecker(events, producer, sections.source().maxTimerDelay());
+    producer.getCallService().setLastAttemptListener(timeChecker::recordFailedCall);
     auditSink = new SimulatedSink(events);
     deploymentChecker = new DeploymentChecker(events, producer, auditSink);
     indexChecker = new IndexChecker(events, deploymentChecker);
@@ -104,7 +105,7 @@ public final class SimulatedCluster implements AutoCloseable {
             timeChecker,
             deploymentChecker,
             indexChecker);
-    answerChecker = new AnswerChecker(events, producer, sections.source());
+    answerChecker = new AnswerChecker(events, producer, sections.source(), spec.job().hasCalls());
     outputChecker =
         new OutputChecker(events, sink, checkpointChecker::isDurable, deploymentChecker);
     replicationChecker = new ReplicationChecker(events, sections.checkpoint().backupCount());

@@ -464,7 +464,8 @@ public final class SimulatedWorker {
                   injectViewFaults();
                   lastViewRevision = revision.number();
                 },
-                cluster.getEvents()::getWallMillis));
+                cluster.getEvents()::getWallMillis,
+                reply -> cluster.getProducer().getCallService().startCall(incarnation, reply)));
     loadedJobCount++;
     Map<String, Source> sources = new TreeMap<>();
     sources.put(CountingJob.SOURCE, cluster.getSource().createNodeView(sourceOutage));

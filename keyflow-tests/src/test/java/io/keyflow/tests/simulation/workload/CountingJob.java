@@ -8,6 +8,7 @@ import io.keyflow.api.OutputTag;
 import io.keyflow.api.SourceStream;
 import io.keyflow.api.Stage;
 import io.keyflow.api.codec.Codecs;
+import io.keyflow.api.function.AsyncFunction;
 import io.keyflow.api.function.KeyedContext;
 import io.keyflow.api.function.KeyedFunction;
 import io.keyflow.api.state.MapStateDescriptor;
@@ -17,6 +18,7 @@ import io.keyflow.api.time.EventTime;
 import io.keyflow.api.time.TimeDomain;
 import java.time.Duration;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
@@ -32,6 +34,7 @@ import org.jspecify.annotations.Nullable;
  * @param eventHook runs inside the keyed function, with the stage's name; it may take time, hang or
  *     throw
  * @param viewHook runs inside a query, after the state was read
+ * @param service replies with its argument
  */
 public record CountingJob(
     JobShape shape,
@@ -39,7 +42,8 @@ public record CountingJob(
     Consumer<InputEvent> sourceHook,
     BiConsumer<String, InputEvent> eventHook,
     Runnable viewHook,
-    LongSupplier trueClock)
+    LongSupplier trueClock,
+    AsyncFunction<OutputEvent, OutputEvent> service)
     implements Job {
   public static final String SOURCE = "input";
 
@@ -48,6 +52,7 @@ public record CountingJob(
 
   public static final String SINK = "output";
   public static final String KEY_STAGE = "keys";
+  public static final String CALL_STAGE = "calls";
   public static final String GROUP_STAGE = "groups";
 
   /** Longer than any run, and shorter than a jump of a wall clock, so no key may expire (K6). */
@@ -64,7 +69,14 @@ public record CountingJob(
 
   /** Creates a job without hooks. */
   public CountingJob(JobShape shape, JobRevision revision) {
-    this(shape, revision, _ -> {}, (_, _) -> {}, () -> {}, () -> 0);
+    this(
+        shape,
+        revision,
+        _ -> {},
+        (_, _) -> {},
+        () -> {},
+        () -> 0,
+        CompletableFuture::completedFuture);
   }
 
   @Override
@@ -86,7 +98,8 @@ public record CountingJob(
       AuditStage.addStage(events, revision);
     }
     Stage<OutputEvent> keys = addStage(events.keyBy(InputEvent.class, InputEvent::key), KEY_STAGE);
-    EventStream<OutputEvent> output = shape.hasSideOutput() ? keys.getSideOutput(COPIES) : keys;
+    EventStream<OutputEvent> emitted = shape.hasSideOutput() ? keys.getSideOutput(COPIES) : keys;
+    EventStream<OutputEvent> output = shape.hasCalls() ? addCallStage(emitted) : emitted;
     if (shape.hasSink()) {
       output.writeJson(SINK, OutputEvent.class, OutputEvent::getKey);
     }
@@ -102,7 +115,7 @@ public record CountingJob(
     if (shape.hasTimeouts()) {
       TimeoutStages.addStages(
           shape.hasSecondStage()
-              ? keys.map(OutputEvent::event).filter(event -> !event.isTimerOutput())
+              ? output.map(OutputEvent::event).filter(event -> !event.isTimerOutput())
               : events,
           trueClock);
     }
@@ -134,6 +147,17 @@ public record CountingJob(
   private static long readEventTime(InputEvent event) {
     boolean isAhead = event.timerDomain().isPresent() && event.offset() % 10 == 7;
     return event.timeMillis() + (isAhead ? Duration.ofHours(1).toMillis() : 0);
+  }
+
+  /** A result names the job that has made its call, which can follow the job of its event. */
+  private Stage<OutputEvent> addCallStage(EventStream<OutputEvent> output) {
+    return output.keyBy(OutputEvent.class, OutputEvent::getKey)
+        .mapAsync(
+            CALL_STAGE,
+            request ->
+                service.startCall(
+                    new OutputEvent(request.event(), request.ordinal(), revision.number())),
+            CallService.OPTIONS);
   }
 
   private Stage<OutputEvent> addStage(KeyedStream<InputEvent> input, String name) {

@@ -36,6 +36,7 @@ public final class InputProducer {
   private final SimulatedSource source;
   private final JobShape shape;
   private final SourceFunctionFaults sourceFaults;
+  private final CallService callService;
   private final List<String> keys;
   private final List<InputEvent> producedEvents = new ArrayList<>();
   private final Map<StageKey, List<InputEvent>> eventsByKey = new HashMap<>();
@@ -55,6 +56,7 @@ public final class InputProducer {
     this.source = source;
     this.shape = shape;
     this.sourceFaults = new SourceFunctionFaults(events);
+    this.callService = new CallService(events);
     this.keys =
         IntStream.iterate(events.getRandom().nextInt(1_000_000), index -> index + 1)
             .mapToObj(index -> "key-" + index)
@@ -89,6 +91,10 @@ public final class InputProducer {
   /** Produces one record per millisecond from now on. */
   public void raiseRate() {
     hasPauses = false;
+  }
+
+  public CallService getCallService() {
+    return callService;
   }
 
   public SourceFunctionFaults getSourceFaults() {

@@ -13,7 +13,8 @@ public record JobShape(
     StartingOffsets startingOffsets,
     boolean isBounded,
     boolean hasSideOutput,
-    boolean hasWindows) {
+    boolean hasWindows,
+    boolean hasCalls) {
   public static final JobShape ALL_FEATURES = new JobShape(true, true, true);
 
   /** Creates a job without the {@link TimeoutStages}. */
@@ -26,7 +27,7 @@ public record JobShape(
     this(hasSecondStage, hasTimers, hasSink, hasTimeouts, false);
   }
 
-  /** Creates a job that reads all input for ever, and has no side output. */
+  /** Creates a job that reads all input for ever, and has no side output and no calls. */
   public JobShape(
       boolean hasSecondStage,
       boolean hasTimers,
@@ -42,18 +43,23 @@ public record JobShape(
         StartingOffsets.earliest(),
         false,
         false,
-        false);
+false, false);
   }
 
   /** Returns a job with both counting stages, whose sink and second stage read a side output. */
   public static JobShape ofInput(StartingOffsets startingOffsets, boolean isBounded) {
-    return new JobShape(true, true, true, false, false, startingOffsets, isBounded, true, false);
+    return new JobShape(true, true, true, false, false, startingOffsets, isBounded, true, false, false);
   }
 
   /** Returns a job with event time and the {@link WindowStages}. */
   public static JobShape ofWindows() {
     return new JobShape(
-        false, true, true, false, false, StartingOffsets.earliest(), false, false, true);
+        false, true, true, false, false, StartingOffsets.earliest(), false, false, true, false);
+  }
+
+  /** Returns this job with a second stage and a sink, both behind the {@link CallService}. */
+  public JobShape withCalls() {
+    return new JobShape(true, hasTimers, true, hasTimeouts, hasIndexes, startingOffsets, isBounded, hasSideOutput, hasWindows, true);
   }
 
   /** Returns the names of the counting stages, which are also the view names. */

@@ -1,9 +1,9 @@
 package io.keyflow.worker.task.keyed;
 
-import io.keyflow.operators.async.AsyncCalls;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.keyflow.operators.KeyedOperator;
+import io.keyflow.operators.async.AsyncCalls;
 import io.keyflow.operators.held.HeldEvents;
 import io.keyflow.operators.record.RecordLayout;
 import io.keyflow.protocol.control.AttemptFailure;
@@ -454,10 +454,11 @@ final class KeyedEpoch<O> {
             ? Math.min(inputWatermark.timerLimitMillis(), clocks.getTimerLimitMillis())
             : Watermark.NO_TIMER_LIMIT;
     long dueMillis =
-        Math.min(asyncCalls.getDueLimitMillis(), timerGate.computeOutputMillis(
+        timerGate.computeOutputMillis(
             operator.getNextProcessingTimerMillis(),
             hasBlockedCalls(areTimersPaused),
-            clock.getElapsedNanos()));
+            asyncCalls.getDueLimitMillis(),
+            clock.getElapsedNanos());
     long endMillis = getOutputEndMillis();
     if (!isProgressPending
         && endMillis == forwardedEndMillis

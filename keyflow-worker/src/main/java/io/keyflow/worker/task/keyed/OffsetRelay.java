@@ -1,20 +1,20 @@
 package io.keyflow.worker.task.keyed;
 
-import java.util.Map;
-import java.util.HashMap;
-import io.keyflow.operators.record.RecordOrigin;
 import io.keyflow.operators.held.HeldEvents;
+import io.keyflow.operators.record.RecordOrigin;
 import io.keyflow.protocol.manifest.SplitId;
 import io.keyflow.runtime.Clock;
 import io.keyflow.worker.shuffle.InputOffsets;
 import io.keyflow.worker.shuffle.InputOffsets.HeldRange;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 
 /**
  * Passes the {@link InputOffsets} of one epoch of a keyed task to its readers and to later stages
- * (Q5). Those stages lack the output of held events, which are therefore excepted. Their
- * offsets end before the first event that awaits an asynchronous call.
+ * (Q5). Those stages lack the output of held events, which are therefore excepted. Their offsets
+ * end before the first event that awaits an asynchronous call.
  *
  * <p>Thread ownership: the keyed task's thread.
  */

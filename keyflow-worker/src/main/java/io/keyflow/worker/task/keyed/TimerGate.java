@@ -23,6 +23,10 @@ final class TimerGate {
   private long inputMillis = Progress.UNKNOWN_TIME;
   private long openingMillis = Long.MAX_VALUE;
   private boolean isOpen;
+
+  /** Whether an asynchronous call for the input of a catch-up was pending in the previous step. */
+  private boolean hadCatchUpCalls;
+
   private long outputMillis = Progress.UNKNOWN_TIME;
   private long blockedSinceNanos = NOT_BLOCKED;
 
@@ -54,20 +58,24 @@ final class TimerGate {
    *
    * @param isBlocked whether the task has calls that it cannot make now, such as held events. If
    *     that begins while it catches up, later stages wait for at most the maximum delay
+   * @param callLimitMillis the time up to which no input awaits an asynchronous call
    */
-  long computeOutputMillis(long nextTimerMillis, boolean isBlocked, long nowNanos) {
+  long computeOutputMillis(
+      long nextTimerMillis, boolean isBlocked, long callLimitMillis, long nowNanos) {
     if (!isBlocked) {
       blockedSinceNanos = NOT_BLOCKED;
       outputMillis =
           nextTimerMillis > inputMillis || nextTimerMillis == Long.MAX_VALUE
               ? inputMillis
               : Math.max(nextTimerMillis, Long.MIN_VALUE + 1) - 1;
-    } else if (isOpen && blockedSinceNanos == NOT_BLOCKED) {
+    } else if (isOpen && !hadCatchUpCalls && blockedSinceNanos == NOT_BLOCKED) {
       outputMillis = inputMillis;
     } else {
       blockedSinceNanos = Math.min(blockedSinceNanos, nowNanos);
       outputMillis = nowNanos - blockedSinceNanos >= maxDelayNanos ? inputMillis : outputMillis;
     }
+    hadCatchUpCalls = callLimitMillis < openingMillis;
+    outputMillis = Math.min(outputMillis, callLimitMillis);
     return outputMillis;
   }
 }
