@@ -44,8 +44,8 @@ import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.stream.Collectors;
 import java.util.concurrent.Semaphore;
+import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
@@ -177,8 +177,9 @@ public final class JobHarness implements AutoCloseable {
   }
 
   /**
-   * Applies the results of the {@code mapAsync} calls that have completed, as every method that sends
-   * input or advances time does. Timeouts and backoffs run on the clock of {@link #advanceTime}.
+   * Applies the results of the {@code mapAsync} calls that have completed, as every method that
+   * sends input or advances time does. Timeouts and backoffs run on the clock of {@link
+   * #advanceTime}.
    */
   public void applyCompletedCalls() {
     runStages();

@@ -15,7 +15,7 @@ import java.util.Map;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
-/** The sink, the groups and the timeouts of these jobs follow a {@code mapAsync} stage (K15). */
+/** The sink, the groups and the timeouts of these jobs follow a {@code mapAsync} stage (K16). */
 @Tag("long")
 class AsyncCallScenarioTest extends SimulationScenario {
   private CallService service;

@@ -10,7 +10,7 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /**
- * Random runs in which the sink, the groups and the timeouts follow a {@code mapAsync} stage (K15).
+ * Random runs in which the sink, the groups and the timeouts follow a {@code mapAsync} stage (K16).
  */
 class AsyncCallSimulationTest {
   @Test

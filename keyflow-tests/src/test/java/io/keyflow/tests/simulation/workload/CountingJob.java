@@ -151,7 +151,8 @@ public record CountingJob(
 
   /** A result names the job that has made its call, which can follow the job of its event. */
   private Stage<OutputEvent> addCallStage(EventStream<OutputEvent> output) {
-    return output.keyBy(OutputEvent.class, OutputEvent::getKey)
+    return output
+        .keyBy(OutputEvent.class, OutputEvent::getKey)
         .mapAsync(
             CALL_STAGE,
             request ->

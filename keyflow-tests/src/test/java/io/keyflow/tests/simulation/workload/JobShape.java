@@ -43,12 +43,14 @@ public record JobShape(
         StartingOffsets.earliest(),
         false,
         false,
-false, false);
+        false,
+        false);
   }
 
   /** Returns a job with both counting stages, whose sink and second stage read a side output. */
   public static JobShape ofInput(StartingOffsets startingOffsets, boolean isBounded) {
-    return new JobShape(true, true, true, false, false, startingOffsets, isBounded, true, false, false);
+    return new JobShape(
+        true, true, true, false, false, startingOffsets, isBounded, true, false, false);
   }
 
   /** Returns a job with event time and the {@link WindowStages}. */
@@ -59,7 +61,17 @@ false, false);
 
   /** Returns this job with a second stage and a sink, both behind the {@link CallService}. */
   public JobShape withCalls() {
-    return new JobShape(true, hasTimers, true, hasTimeouts, hasIndexes, startingOffsets, isBounded, hasSideOutput, hasWindows, true);
+    return new JobShape(
+        true,
+        hasTimers,
+        true,
+        hasTimeouts,
+        hasIndexes,
+        startingOffsets,
+        isBounded,
+        hasSideOutput,
+        hasWindows,
+        true);
   }
 
   /** Returns the names of the counting stages, which are also the view names. */
