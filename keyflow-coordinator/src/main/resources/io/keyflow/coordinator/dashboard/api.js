@@ -16,10 +16,11 @@ export class HttpError extends Error {
 
 export const hasToken = () => sessionStorage.getItem(TOKEN_ITEM) !== null;
 export const storeToken = (token) => sessionStorage.setItem(TOKEN_ITEM, token.trim());
+export const removeToken = () => sessionStorage.removeItem(TOKEN_ITEM);
 export const createHeaders = () => (hasToken() ? { Authorization: `Bearer ${sessionStorage.getItem(TOKEN_ITEM)}` } : {});
 
-export async function fetchJson(path, host = leaderHost) {
-  const signal = AbortSignal.timeout(TIMEOUT_MILLIS);
+export async function fetchJson(path, { host = leaderHost, timeoutMillis = TIMEOUT_MILLIS } = {}) {
+  const signal = AbortSignal.timeout(timeoutMillis);
   const response = await fetch(`//${host}${path}`, { headers: createHeaders(), redirect: "manual", signal }).catch(() => {
     throw new Error(`${host} does not answer.`);
   });
@@ -32,12 +33,12 @@ export async function fetchJson(path, host = leaderHost) {
 /** A browser would follow a follower's redirect without the token, so the follower is asked for the leader. */
 async function fetchStatusThrough(host) {
   try {
-    return { host, status: await fetchJson("/v1/status", host) };
+    return { host, status: await fetchJson("/v1/status", { host }) };
   } catch (error) {
     if (error.status !== 307) throw error;
-    const leader = await fetchJson("/v1/leader", host);
+    const leader = await fetchJson("/v1/leader", { host });
     coordinatorHosts.add(leader.http_address);
-    return { host: leader.http_address, status: await fetchJson("/v1/status", leader.http_address) };
+    return { host: leader.http_address, status: await fetchJson("/v1/status", { host: leader.http_address }) };
   }
 }
 

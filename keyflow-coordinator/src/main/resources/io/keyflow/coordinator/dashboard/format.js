@@ -4,9 +4,12 @@ const compactFormat = new Intl.NumberFormat("en", { notation: "compact", maximum
 const BYTE_UNITS = ["B", "kB", "MB", "GB", "TB"];
 
 export const formatCount = (count) => compactFormat.format(Math.round(count));
+export const formatRate = (rate) => (rate < 10 ? String(Number(rate.toFixed(1))) : formatCount(rate));
+export const formatRatio = (ratio) => `${Math.round(ratio * 100)}%`;
+export const formatQuantity = (count, noun) => `${count} ${noun}${count === 1 ? "" : "s"}`;
 
 /** Returns a form of `format` that also accepts null, for a figure that is unknown. */
-export const allowUnknown = (format) => (value) => (value === null ? "unknown" : format(value));
+export const allowUnknown = (format) => (value) => (value == null ? "unknown" : format(value));
 
 export function formatTime(epochMillis) {
   const time = new Date(epochMillis);
@@ -15,7 +18,9 @@ export function formatTime(epochMillis) {
 
 export function formatMillis(millis) {
   if (millis == null) return "–";
-  return millis < 1000 ? `${Math.round(millis)} ms` : `${(millis / 1000).toFixed(2)} s`;
+  if (millis < 1000) return `${Math.round(millis)} ms`;
+  if (millis < 120_000) return `${(millis / 1000).toFixed(2)} s`;
+  return millis < 7_200_000 ? `${(millis / 60_000).toFixed(1)} min` : `${(millis / 3_600_000).toFixed(1)} h`;
 }
 
 export function formatBytes(bytes) {
@@ -28,6 +33,16 @@ export function createElement(tagName, properties, ...children) {
   element.append(...children);
   return element;
 }
+
+export function createSvgElement(tagName, attributes) {
+  const element = document.createElementNS("http://www.w3.org/2000/svg", tagName);
+  Object.entries(attributes).forEach(([name, value]) => element.setAttribute(name, value));
+  return element;
+}
+
+/** Returns one entry of a description list. */
+export const createFact = (title, className, ...children) =>
+  createElement("div", {}, createElement("dt", {}, title), createElement("dd", { className }, ...children));
 
 /** Keeps the nodes that are unchanged, so that a refresh takes neither the focus, the selection nor a click from them. */
 export function updateChildren(parent, ...children) {

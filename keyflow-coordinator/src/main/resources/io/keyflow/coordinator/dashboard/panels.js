@@ -1,12 +1,14 @@
 // The dashboard's tables.
-import { createElement, formatBytes, formatCount, formatMillis, formatTime } from "./format.js";
+import { createElement, formatBytes, formatMillis, formatTime } from "./format.js";
 import { createTable } from "./table.js";
 
 const HEALTHY_STATES = new Set(["RUNNING", "SERVING", "COMPLETED", "LEADER", "FOLLOWER"]);
+const CRITICAL_STATES = new Set(["RECOVERING", "WAITING", "LOST", "UNREACHABLE", "UNKNOWN"]);
 const RECOVERY_PHASES = ["Detection", "Commit", "Rollback", "Restore", "Seek", "Replay", "Activation", "Serving"];
 
 export function createStateLabel(state) {
-  return createElement("span", { className: HEALTHY_STATES.has(state) ? "healthy" : "warning" }, state);
+  const problemClass = CRITICAL_STATES.has(state) ? "critical" : "warning";
+  return createElement("span", { className: HEALTHY_STATES.has(state) ? "healthy" : problemClass }, state);
 }
 
 export const createColumn = (field, format) => ({ getValue: (item) => item[field], format });

@@ -15,10 +15,18 @@ async function checkResponse(response) {
   throw response.status < 500 ? new RefusalError(message) : new Error(message);
 }
 
-async function findOwner(seedUrl, { key, headers }) {
+/** Asks all seeds at once, so that a dead one causes neither a delay nor an error. */
+async function findOwner(seedUrls, { key, headers }) {
   const signal = AbortSignal.timeout(LOOKUP_TIMEOUT_MILLIS);
-  const response = await fetch(`${seedUrl}/v1/locations?${new URLSearchParams({ key })}`, { headers, signal });
-  return (await checkResponse(response)).json();
+  async function fetchOwner(seedUrl) {
+    const response = await fetch(`${seedUrl}/v1/locations?${new URLSearchParams({ key })}`, { headers, signal }).catch(() => {
+      throw new TypeError(`None of ${seedUrls.join(", ")} answers.`);
+    });
+    return (await checkResponse(response)).json();
+  }
+  return Promise.any(seedUrls.map(fetchOwner)).catch(({ errors }) => {
+    throw errors.find((error) => !(error instanceof TypeError)) ?? errors[0];
+  });
 }
 
 /** Passes the type and the data of each server-sent event to `onEvent`, until the stream ends or is silent. */
@@ -53,19 +61,17 @@ async function readEvents(url, { headers, signal }, onEvent) {
  * Rejects if a retry cannot help, as with a wrong token or an unknown view. `seedUrls` are the origins of any nodes.
  */
 export async function subscribeToKey({ seedUrls, view, key, headers = {}, signal, onAnswer, onProblem }) {
-  for (let seedIndex = 0; !signal.aborted; ) {
-    const seedUrl = seedUrls[seedIndex % seedUrls.length];
+  while (!signal.aborted) {
     let owner;
     try {
-      owner = await findOwner(seedUrl, { key, headers });
-      const url = new URL(`//${owner.http_address}/v1/state/${encodeURIComponent(view)}?${new URLSearchParams({ key })}`, seedUrl);
+      owner = await findOwner(seedUrls, { key, headers });
+      const url = new URL(`//${owner.http_address}/v1/state/${encodeURIComponent(view)}?${new URLSearchParams({ key })}`, seedUrls[0]);
       await readEvents(url, { headers, signal }, (type, data) =>
         type === "message" ? onAnswer(data, owner) : onProblem(new Error(JSON.parse(data).error), owner),
       );
     } catch (error) {
       if (signal.aborted) return;
       if (error instanceof RefusalError) throw error;
-      if (!owner) seedIndex++;
       onProblem(error, owner);
     }
     await new Promise((resolve) => setTimeout(resolve, RETRY_DELAY_MILLIS));

@@ -16,7 +16,7 @@ function orderRows(body, rows) {
 }
 
 /**
- * Adds a table to the element `id`, and returns the function that shows a list of items in it.
+ * Adds a table to the element `id`, and returns the function that shows a list of items in it, or a text if the list is empty.
  * `columns` maps each heading to `{ getValue, format }`: an item's value, by which the column sorts, and its text or element.
  */
 export function createTable(id, { columns, getKey, isOutdated = () => false }) {
@@ -25,6 +25,7 @@ export function createTable(id, { columns, getKey, isOutdated = () => false }) {
   const body = table.createTBody();
   let rowsByKey = new Map();
   let currentItems = [];
+  let currentEmptyText = "";
   let compareItems = () => 0;
 
   function updateRow(item) {
@@ -35,13 +36,14 @@ export function createTable(id, { columns, getKey, isOutdated = () => false }) {
     return row;
   }
 
-  function renderItems(items) {
+  function renderItems(items, emptyText = "None") {
     currentItems = items;
+    currentEmptyText = emptyText;
     rowsByKey = new Map(items.toSorted(compareItems).map((item) => [getKey(item), updateRow(item)]));
     const rows = new Set(rowsByKey.values());
     [...body.rows].filter((row) => !rows.has(row)).forEach((row) => row.remove());
     if (!body.matches(":active")) orderRows(body, [...rows]);
-    updateChildren(table.createCaption(), items.length === 0 ? "None" : "");
+    updateChildren(table.createCaption(), items.length === 0 ? emptyText : "");
   }
 
   function sortByColumn(heading, { getValue }) {
@@ -55,7 +57,7 @@ export function createTable(id, { columns, getKey, isOutdated = () => false }) {
     heading.ariaSort = isText === direction > 0 ? "ascending" : "descending";
     const getSortValue = (item) => getValue(item) ?? (isText ? "" : -1);
     compareItems = (a, b) => direction * compareValues(getSortValue(a), getSortValue(b));
-    renderItems(currentItems);
+    renderItems(currentItems, currentEmptyText);
   }
 
   for (const [title, column] of Object.entries(columns)) {

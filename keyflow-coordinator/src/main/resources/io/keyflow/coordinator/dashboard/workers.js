@@ -1,17 +1,13 @@
-// The workers, their extremes and their hot keys.
-import { allowUnknown, createElement, formatBytes, formatCount, formatMillis, setContent } from "./format.js";
+// The workers and their extremes.
+import { allowUnknown, createElement, formatBytes, formatCount, formatMillis, formatRate, setContent } from "./format.js";
 import { createColumn, createStateLabel } from "./panels.js";
+import { MAX_HEALTHY_LAG_MILLIS, findUnsampledOwner, listLostWorkerNames } from "./status.js";
 import { createTable } from "./table.js";
 
-const MAX_HOT_KEY_COUNT = 100;
+const RATE_FIELDS = ["nanos_per_record", "source_records_per_second", "records_per_second", "queries_per_second"];
 const filterInput = document.getElementById("worker-filter");
 const compareNames = new Intl.Collator("en", { numeric: true }).compare;
-const formatNanos = (nanos) => `${Number((nanos / 1000).toPrecision(3))} µs`;
-const EXTREMES = [
-  ["Largest", "state_bytes", formatBytes],
-  ["Slowest", "nanos_per_record", (nanos) => `${formatNanos(nanos)} per record`],
-  ["Most lag", "source_lag_records", (count) => `${formatCount(count)} records`],
-];
+const formatNanos = (nanos) => (nanos < 1e6 ? `${Number((nanos / 1e3).toPrecision(3))} µs` : `${Number((nanos / 1e6).toPrecision(3))} ms`);
 let currentWorkers = [];
 
 function createKeyGroupCell(count, worker) {
@@ -19,32 +15,26 @@ function createKeyGroupCell(count, worker) {
   return createElement("span", { title }, count);
 }
 
+/** A lost worker has no figures. */
+const createFigureColumn = (field, format) => createColumn(field, (value, worker) => (worker.state === "LOST" ? "–" : allowUnknown(format)(value)));
+
 const renderWorkerTable = createTable("workers", {
   getKey: (worker) => `${worker.name} ${worker.incarnation}`,
-  isOutdated: (worker) => !worker.statistics_current,
+  isOutdated: (worker) => worker.state !== "LOST" && !worker.statistics_current,
   columns: {
     Name: createColumn("name"),
     State: createColumn("state", createStateLabel),
-    Size: createColumn("state_bytes", formatBytes),
-    Keys: createColumn("key_count", formatCount),
-    "Per record": createColumn("nanos_per_record", allowUnknown(formatNanos)),
-    "Records/s": createColumn("records_per_second", allowUnknown(formatCount)),
-    "Queries/s": createColumn("queries_per_second", allowUnknown(formatCount)),
-    Lag: createColumn("source_lag_records", allowUnknown(formatCount)),
+    Size: createFigureColumn("state_bytes", formatBytes),
+    Keys: createFigureColumn("key_count", formatCount),
+    "Input records/s": createFigureColumn("source_records_per_second", formatRate),
+    "Events/s": createFigureColumn("records_per_second", formatRate),
+    "Per event": createFigureColumn("nanos_per_record", formatNanos),
+    "Queries/s": createFigureColumn("queries_per_second", formatRate),
+    Lag: createFigureColumn("source_lag_records", formatCount),
     "Key groups": createColumn("key_group_count", createKeyGroupCell),
     Address: createColumn("address"),
     Zone: createColumn("zone"),
     "Sample age": createColumn("statistics_age_ms", formatMillis),
-  },
-});
-
-const renderHotKeyTable = createTable("hot-keys", {
-  getKey: (hotKey) => `${hotKey.stage} ${hotKey.key}`,
-  columns: {
-    Key: createColumn("key", (key, { stage }) => createElement("a", { href: `#${new URLSearchParams({ key, stage })}` }, key)),
-    Stage: createColumn("stage"),
-    Worker: createColumn("worker"),
-    "Records/s": createColumn("rate", formatCount),
   },
 });
 
@@ -58,35 +48,40 @@ function renderMatchingWorkers() {
   );
 }
 
-export const findUnsampledOwner = (workers) => workers.find((worker) => worker.key_group_count > 0 && !worker.statistics_current);
-
 /** The status has 0 for these. */
 function markUnknownFigures(worker, status) {
   const marked = { ...worker };
-  if (!worker.statistics_current) Object.assign(marked, { nanos_per_record: null, records_per_second: null, queries_per_second: null });
+  if (!worker.statistics_current) RATE_FIELDS.forEach((field) => (marked[field] = null));
   if (!worker.statistics_current || status.source_lag_outdated) marked.source_lag_records = null;
   return marked;
 }
 
-function createExtremes([title, field, format]) {
-  const unsampled = findUnsampledOwner(currentWorkers);
-  if (unsampled?.[field] === null) return [createElement("span", {}, `${title}: unknown, ${unsampled.name} has no current sample`)];
-  const workers = currentWorkers.filter((worker) => worker[field] > 0).sort((a, b) => b[field] - a[field]);
-  if (workers.length === 0) return [];
-  return [createElement("span", {}, `${title}: `, createElement("b", {}, workers[0].name), `, ${format(workers[0][field])}`)];
-}
+const createExtreme = (title, ...children) => createElement("span", {}, `${title}: `, ...children);
 
-function listHotKeys(worker) {
-  return worker.hot_keys.map((hotKey) => ({ ...hotKey, worker: worker.name, rate: hotKey.record_fraction * worker.records_per_second }));
+/** The leader names the slowest worker only if it is clearly and lastingly slower than the others. */
+function createExtremes(status) {
+  const unsampled = findUnsampledOwner(status.workers);
+  const unknownText = unsampled && `unknown, ${unsampled.name} has no current sample`;
+  function describeMaximum(title, field, format) {
+    if (unsampled) return [createExtreme(title, unknownText)];
+    const [worker] = currentWorkers.filter((candidate) => candidate.statistics_current && candidate[field] > 0).sort((a, b) => b[field] - a[field]);
+    return worker ? [createExtreme(title, createElement("b", {}, worker.name), `, ${format(worker[field])}`)] : [];
+  }
+  const slowest = status.slowest_worker ? createElement("span", { className: "warning" }, status.slowest_worker) : (unknownText ?? "none");
+  return [
+    ...describeMaximum("Largest", "state_bytes", formatBytes),
+    ...(status.slowest_worker || status.state === "RUNNING" ? [createExtreme("Slowest", slowest)] : []),
+    ...(status.lag_ms > MAX_HEALTHY_LAG_MILLIS ? describeMaximum("Most lag", "source_lag_records", (count) => `${formatCount(count)} records`) : []),
+  ];
 }
 
 export function renderWorkers(status) {
-  const workers = status.workers.map((worker) => markUnknownFigures(worker, status));
-  currentWorkers = workers;
+  currentWorkers = [
+    ...listLostWorkerNames(status).map((name) => ({ name, state: "LOST", key_group_count: 0, key_group_ranges: [] })),
+    ...status.workers.map((worker) => markUnknownFigures(worker, status)),
+  ];
   renderMatchingWorkers();
-  setContent("extremes", ...EXTREMES.flatMap(createExtremes));
-  const hotKeys = workers.filter((worker) => worker.statistics_current).flatMap(listHotKeys).sort((a, b) => b.rate - a.rate);
-  renderHotKeyTable(hotKeys.slice(0, MAX_HOT_KEY_COUNT));
+  setContent("extremes", ...createExtremes(status));
 }
 
 filterInput.oninput = renderMatchingWorkers;

@@ -15,7 +15,7 @@ import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
 import tools.jackson.databind.json.JsonMapper;
 
-/** Runs {@code dashboard.test.js} against a secured cluster, whose nodes it also stops. */
+/** Runs the dashboard's browser tests against secured clusters, whose nodes they also stop. */
 @Tag("external")
 class DashboardIT {
   private static final String MARKUP_KEY = "\"><img src=x onerror=alert(1)> a/b?c#d+%41&e";
@@ -32,16 +32,36 @@ class DashboardIT {
     runKeyflow("local", "start", "--dir", directory, "--workers=3", "--secure").assertSuccess();
     try (LocalCluster cluster = LocalCluster.open(directory)) {
       runKeyflow("produce", "--dir", directory, scans).assertSuccess();
-      var builder =
-          new ProcessBuilder("node", "--test-reporter=tap", "src/test/node/dashboard.test.js");
-      Map<String, String> environment = builder.environment();
-      environment.put("CLUSTER_DIRECTORY", cluster.getDirectory().toString());
-      environment.put("KEYFLOW", KeyflowProgram.createProcessBuilder().command().getFirst());
-      environment.put("MARKUP_KEY", MARKUP_KEY);
-
-      assertThat(KeyflowProgram.runProcess(builder.redirectErrorStream(true)).assertSuccess())
-          .contains("ok 1", "# fail 0");
+      runBrowserTests("dashboard.test.js", cluster);
     }
+  }
+
+  @Test
+  void dashboardExplainsIncidents() throws Exception {
+    runKeyflow(
+            "local",
+            "start",
+            "--dir",
+            directory,
+            "--workers=3",
+            "--secure",
+            "--job-class=" + SlowStageJob.class.getName(),
+            "--job-jar=" + CounterCluster.writeJobJar(directory, SlowStageJob.class))
+        .assertSuccess();
+    try (LocalCluster cluster = LocalCluster.open(directory)) {
+      runBrowserTests("dashboard-incidents.test.js", cluster);
+    }
+  }
+
+  private static void runBrowserTests(String fileName, LocalCluster cluster) throws Exception {
+    var builder = new ProcessBuilder("node", "--test-reporter=tap", "src/test/node/" + fileName);
+    Map<String, String> environment = builder.environment();
+    environment.put("CLUSTER_DIRECTORY", cluster.getDirectory().toString());
+    environment.put("KEYFLOW", KeyflowProgram.createProcessBuilder().command().getFirst());
+    environment.put("MARKUP_KEY", MARKUP_KEY);
+
+    assertThat(KeyflowProgram.runProcess(builder.redirectErrorStream(true)).assertSuccess())
+        .contains("ok 1", "# fail 0");
   }
 
   private static String formatScan(String parcelId) {
