@@ -330,15 +330,15 @@ test("explains an overload of three hours ago, by keyboard", async () => {
   history.incidents.push({ kind: "OVERLOAD", subject: "stage:parcels", ...period, cause: `${MARKUP_KEY} saturates worker-0.` });
   await openDashboard();
 
-  await waitForText("#incidents", `${MARKUP_KEY} saturates worker-0.Peak lag 90.00 s. Hot keys: ${MARKUP_KEY} (50 events/s in parcels on worker-0)`);
+  await waitForText("#incidents", `${MARKUP_KEY} saturates worker-0.Peak lag 1 min 30 s. Hot keys: ${MARKUP_KEY} (50 events/s in parcels on worker-0)`);
   await waitForText("#charts", "Peak 100 ms");
   await page.waitForRequest(/since_ms/);
   await page.waitForRequest(/since_ms/);
   await page.press("#periods button:text-is('6 h')", "Enter");
-  await waitForText("#charts", "Peak 90.00 s");
+  await waitForText("#charts", "Peak 1 min 30 s");
   assert.equal(await countChartLines("Lag in time"), 1);
   await page.press("#incidents td button", "Enter");
-  await waitForText("#inspection-facts", "Lag in time90.00 s");
+  await waitForText("#inspection-facts", "Lag in time1 min 30 s");
   await waitForText("#inspection-graph .bottleneck", /parcels.*99%/);
   assert.equal(await page.locator("img").count(), 0);
   await page.press("#time-slider", "Home");

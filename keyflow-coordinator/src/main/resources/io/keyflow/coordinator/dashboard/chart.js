@@ -36,7 +36,7 @@ export function createChart({ title, getValue, format, minScale }, onSelect) {
   const timeAxis = createElement("div", { className: "axis" });
   const svg = createSvgElement("svg", { viewBox: `0 0 ${WIDTH} ${HEIGHT}`, preserveAspectRatio: "none", role: "img" });
   const paths = Object.fromEntries(
-    ["incident", "gap", "area", "line", "cursor"].map((name) => [name, svg.appendChild(createSvgElement("path", { class: name }))]),
+    ["incident", "gap", "line", "cursor"].map((name) => [name, svg.appendChild(createSvgElement("path", { class: name }))]),
   );
   svg.onclick = (event) => onSelect(event.offsetX / svg.clientWidth);
   const heading = createElement("h3", {}, title, currentValue);
@@ -60,7 +60,6 @@ export function createChart({ title, getValue, format, minScale }, onSelect) {
     const shapes = {
       incident: incidents.map((incident) => formatBand([incident.start_time_ms, incident.end_time_ms ?? range.endMillis])),
       gap: findGaps(runs, range).map(formatBand),
-      area: runs.map((run) => `${formatLine(run)}V${HEIGHT}H${getX(run[0].start_time_ms)}Z`),
       line: runs.map(formatLine),
       cursor: selectedMillis >= range.startMillis ? [`M${getX(selectedMillis)},0V${HEIGHT}`] : [],
     };

@@ -19,8 +19,9 @@ export function formatTime(epochMillis) {
 export function formatMillis(millis) {
   if (millis == null) return "–";
   if (millis < 1000) return `${Math.round(millis)} ms`;
-  if (millis < 120_000) return `${(millis / 1000).toFixed(2)} s`;
-  return millis < 7_200_000 ? `${(millis / 60_000).toFixed(1)} min` : `${(millis / 3_600_000).toFixed(1)} h`;
+  if (millis < 60_000) return `${(millis / 1000).toFixed(2)} s`;
+  const minutes = Math.floor(millis / 60_000);
+  return minutes < 60 ? `${minutes} min ${Math.floor(millis / 1000) % 60} s` : `${Math.floor(minutes / 60)} h ${minutes % 60} min`;
 }
 
 export function formatBytes(bytes) {

@@ -69,9 +69,11 @@ function formatEdge(input, node, isVertical) {
   }
   const formatPoint = (along, across) => (isVertical ? `${across},${along}` : `${along},${across}`);
   const [from, to] = [input, node].map(measureNode);
-  const middle = (from.end + to.start) / 2;
+  const curveEnd = to.start - 2 * ARROW_SIZE;
+  const middle = (from.end + curveEnd) / 2;
   const tip = formatPoint(to.start, to.center);
-  const curve = `M${formatPoint(from.end, from.center)}C${formatPoint(middle, from.center)} ${formatPoint(middle, to.center)} ${tip}`;
+  const controlPoints = [formatPoint(middle, from.center), formatPoint(middle, to.center), formatPoint(curveEnd, to.center)];
+  const curve = `M${formatPoint(from.end, from.center)}C${controlPoints.join(" ")}L${tip}`;
   if (!node.operator) return `${curve}L${formatPoint(to.end, to.center)}`;
   return curve + [-ARROW_SIZE, ARROW_SIZE].map((offset) => `M${formatPoint(to.start - ARROW_SIZE, to.center + offset)}L${tip}`).join("");
 }
