@@ -3,8 +3,8 @@ import { createElement, createSvgElement, formatRate, formatRatio, updateChildre
 
 /** A container that is narrower than this for each layer shows the layers from top to bottom. */
 const MIN_LAYER_WIDTH = 210;
-/** The busiest task is shown only if it exceeds the mean by this much. */
-const MIN_BUSY_RATIO_EXCESS = 0.2;
+/** The greatest ratio of a task is shown only if it exceeds the mean by this much. */
+const MIN_RATIO_EXCESS = 0.2;
 const ARROW_SIZE = 5;
 
 /**
@@ -40,12 +40,16 @@ function createRatio(className, title, ratio) {
 function describeLoad({ kind, load }) {
   if (!load) return [createElement("div", { className: "muted" }, "Load unknown")];
   const [inputRate, outputRate] = [load.records_in_per_second, load.records_out_per_second].map((rate) => `${formatRate(rate)}/s`);
-  const rates = { SOURCE: `${outputRate} out`, SINK: `${inputRate} in` }[kind] ?? `${inputRate} in, ${outputRate} out`;
+  const rates = kind === "SOURCE" ? `${outputRate} out` : `${inputRate} in, ${outputRate} out`;
   const rows = [createElement("div", {}, rates), createRatio("busy", "Busy", load.busy_ratio)];
-  if (load.max_busy_ratio - load.busy_ratio >= MIN_BUSY_RATIO_EXCESS) {
+  if (load.max_busy_ratio - load.busy_ratio >= MIN_RATIO_EXCESS) {
     rows.push(createRatio("busy", `Busiest task${load.busiest_worker ? `, ${load.busiest_worker}` : ""}`, load.max_busy_ratio));
   }
-  return kind === "SINK" ? rows : [...rows, createRatio("backpressure", "Backpressure", load.backpressure_ratio)];
+  if (kind !== "SINK") rows.push(createRatio("backpressure", "Backpressure", load.backpressure_ratio));
+  if (load.max_backpressure_ratio - load.backpressure_ratio >= MIN_RATIO_EXCESS) {
+    rows.push(createRatio("backpressure", "Most blocked task", load.max_backpressure_ratio));
+  }
+  return rows;
 }
 
 function createNodeElement(operator, bottleneckId) {

@@ -9,14 +9,13 @@ import { getIncidentIdentity, renderIncidents, selectOverlapping, setIncidentLis
 const MINUTE_MILLIS = 60_000;
 const FULL_FETCH_TIMEOUT_MILLIS = 10_000;
 const PERIOD_MINUTES = { "15 min": 15, "1 h": 60, "6 h": 360, "24 h": 1440 };
-const getMaxBusyRatio = ({ operators }) => (operators.length > 0 ? Math.max(...operators.map((operator) => operator.max_busy_ratio)) : null);
 const SERIES = [
   { title: "Input records/s", getValue: (sample) => sample.records_per_second, format: formatRate, minScale: 1 },
   { title: "Lag in time", getValue: (sample) => sample.lag_ms, format: formatMillis, minScale: 1000 },
   { title: "Busiest task", getValue: getMaxBusyRatio, format: formatRatio, minScale: 1 },
   { title: "Queries/s", getValue: (sample) => sample.queries_per_second, format: formatRate, minScale: 1 },
   { title: "Lag in records", getValue: (sample) => sample.source_lag_records, format: formatCount, minScale: 1000 },
-  { title: "Serving workers", getValue: (sample) => sample.worker_count, format: String, minScale: 1 },
+  { title: "Active workers", getValue: (sample) => sample.worker_count, format: String, minScale: 1 },
 ];
 const charts = SERIES.map((series) => createChart(series, selectPosition));
 const renderGraph = createGraph("inspection-graph");
@@ -35,6 +34,12 @@ let periodMillis = PERIOD_MINUTES["15 min"] * MINUTE_MILLIS;
 /** Replaces the period while an incident is selected. */
 let incidentRange;
 let selectedMillis;
+
+/** Omits the sinks, because one that is always busy can still keep up with larger batches. */
+function getMaxBusyRatio({ operators }) {
+  const ratios = operators.filter((operator) => !operator.id.startsWith("sink:")).map((operator) => operator.max_busy_ratio);
+  return ratios.length > 0 ? Math.max(...ratios) : null;
+}
 
 /** The range continues to move while no leader answers, so that the lines end before its end. */
 function getRange() {

@@ -1,7 +1,7 @@
 // Shows one key's live value. The URL fragment holds the key and the view, so a lookup can be linked.
 import { coordinatorHosts, createHeaders } from "./api.js";
 import { createElement, formatMillis, formatTime, setContent, setOutdated } from "./format.js";
-import { MAX_HEALTHY_LAG_MILLIS, isServing } from "./status.js";
+import { MAX_HEALTHY_LAG_MILLIS } from "./status.js";
 import { subscribeToKey } from "./subscribe.js";
 
 /** A worker that the leader still lists as serving after this time is not down. */
@@ -20,7 +20,7 @@ let lastEvent;
 /** The start of the period in which the owner is serving and connections to it fail. */
 let unreachableSinceMillis;
 
-const isWorkerServing = (name) => currentStatus?.workers.some((worker) => worker.name === name && isServing(worker));
+const isWorkerServing = (name) => currentStatus?.workers.some((worker) => worker.name === name && ["SERVING", "DRAINING"].includes(worker.state));
 
 /** Indents JSON without passing its numbers through floating point. */
 function indentJson(text) {

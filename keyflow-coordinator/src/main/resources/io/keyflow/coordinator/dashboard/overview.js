@@ -4,9 +4,11 @@ import { createGraph } from "./graph.js";
 import { renderCurrentSample, setCurrentOperators } from "./history.js";
 import { renderHotKeys } from "./hot-keys.js";
 import { createStateLabel } from "./panels.js";
-import { MAX_HEALTHY_LAG_MILLIS, hasTotals, isServing, listLostWorkerNames } from "./status.js";
+import { MAX_HEALTHY_LAG_MILLIS, hasTotals, listLostWorkerNames } from "./status.js";
 
 const MAX_NOTICE_COUNT = 5;
+/** The leader keeps at most this many incidents of one kind open. */
+const MAX_LISTED_LOST_COUNT = 10;
 const renderGraph = createGraph("graph");
 
 function describeHeldKeys(status) {
@@ -75,23 +77,23 @@ function renderSummary(status) {
   const workerCounts = [
     formatQuantity(status.workers.length - suspectedCount, "worker"),
     ...(suspectedCount > 0 ? [`${suspectedCount} suspected`] : []),
-    ...(lostCount > 0 ? [`${lostCount} lost`] : []),
+    ...(lostCount > 0 ? [`${lostCount >= MAX_LISTED_LOST_COUNT ? "at least " : ""}${lostCount} lost`] : []),
   ];
   const sizes = hasTotals(status) ? [`${formatCount(status.key_count)} keys`, formatBytes(status.state_bytes)] : ["keys unknown"];
   setContent("summary", [`leader ${status.leader}`, `attempt ${status.attempt}`, workerCounts.join(", "), ...sizes].join(" · "));
 }
 
 function describeBottleneck(status) {
-  if (status.bottleneck) return [createElement("span", { className: "critical" }, "Bottleneck. "), status.bottleneck.message];
-  if (status.state !== "RUNNING") return [`The job is ${status.state}.`];
-  return [hasTotals(status) ? "No operator is saturated." : "The bottleneck is unknown, because a worker has no current sample."];
+  if (status.bottleneck) return createElement("span", { className: "advice" }, status.bottleneck.message);
+  if (status.state !== "RUNNING") return `The job is ${status.state}.`;
+  return hasTotals(status) ? "No operator is saturated." : "The bottleneck is unknown, because a worker has no current sample.";
 }
 
 /** Shows the figures that are sums over all workers only if `hasTotals`. */
 function renderLoad(status) {
   const isComplete = hasTotals(status);
   const operators = status.operators.map((operator) => ({ ...operator, load: isComplete || status.bottleneck ? operator.load : null }));
-  setContent("bottleneck", ...describeBottleneck(status));
+  setContent("bottleneck", describeBottleneck(status));
   renderGraph(operators, status.bottleneck?.operator);
   renderHotKeys(status.hot_keys, isComplete ? "None" : "Unknown");
   setCurrentOperators(status.operators);
@@ -100,8 +102,8 @@ function renderLoad(status) {
     queries_per_second: isComplete ? status.queries_per_second : null,
     lag_ms: status.lag_ms,
     source_lag_records: status.source_lag_outdated ? null : status.source_lag_records,
-    worker_count: status.workers.filter(isServing).length,
-    operators: operators.flatMap((operator) => operator.load ?? []),
+    worker_count: status.workers.filter((worker) => worker.key_group_count > 0 && worker.state !== "SUSPECTED").length,
+    operators: operators.flatMap(({ id, load }) => (load ? { id, ...load } : [])),
   });
 }
 

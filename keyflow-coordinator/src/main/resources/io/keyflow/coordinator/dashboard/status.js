@@ -2,8 +2,6 @@
 
 export const MAX_HEALTHY_LAG_MILLIS = 5000;
 
-export const isServing = (worker) => ["SERVING", "DRAINING"].includes(worker.state);
-
 export const findUnsampledOwner = (workers) => workers.find((worker) => worker.key_group_count > 0 && !worker.statistics_current);
 
 /** The status sums the samples of the workers, so its totals are too low unless every owner has a current one. */
