@@ -292,7 +292,7 @@ test("draws each edge of a graph outside its operators, and marks the bottleneck
   await waitForText("#graph .bottleneck", /900\/s in, 0\/s outBusy10%Busiest task, worker-298%Backpressure0%/);
   assert.equal(await page.textContent("#graph .bottleneck b"), MARKUP_KEY);
   assert.equal(await page.locator("img").count(), 0);
-  for (const viewport of [page.viewportSize(), PHONE_VIEWPORT]) {
+  for (const viewport of [{ width: 1500, height: 900 }, PHONE_VIEWPORT]) {
     await page.setViewportSize(viewport);
     await page.locator(viewport === PHONE_VIEWPORT ? "#graph .vertical" : "#graph .layers:not(.vertical)").waitFor();
     const crossings = await page.locator("#graph .edges path").evaluateAll((paths) =>
@@ -328,9 +328,12 @@ test("explains an overload of three hours ago, by keyboard", async () => {
   });
   const period = { start_time_ms: overloaded[0].start_time_ms, end_time_ms: overloaded[2].end_time_ms - 1 };
   history.incidents.push({ kind: "OVERLOAD", subject: "stage:parcels", ...period, cause: `${MARKUP_KEY} saturates worker-0.` });
+  history.incidents.push({ kind: "HANDOFF", subject: null, ...history.samples[200], cause: "A drain." });
   await openDashboard();
 
-  await waitForText("#incidents", `${MARKUP_KEY} saturates worker-0.Peak lag 1 min 30 s. Hot keys: ${MARKUP_KEY} (50 events/s in parcels on worker-0)`);
+  await waitForText("#incidents tbody tr:first-child", "HANDOFF");
+  await page.selectOption("#incident-kind", "OVERLOAD");
+  await waitForText("#last-overload", `${MARKUP_KEY} saturates worker-0.Peak lag 1 min 30 s. Hot keys: ${MARKUP_KEY} (50 events/s in parcels on worker-0)`);
   await waitForText("#charts", "Peak 100 ms");
   await page.waitForRequest(/since_ms/);
   await page.waitForRequest(/since_ms/);

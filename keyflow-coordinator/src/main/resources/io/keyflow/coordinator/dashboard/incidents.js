@@ -1,12 +1,14 @@
-// The table of the history's incidents.
-import { createElement, formatMillis, formatTime } from "./format.js";
+// The history's incidents, and its latest overload.
+import { createElement, formatMillis, formatTime, setContent } from "./format.js";
 import { describeHotKeys } from "./hot-keys.js";
 import { createColumn } from "./panels.js";
 import { createTable } from "./table.js";
 
 /** The lag and the hot keys of their samples explain these kinds. */
 const LOAD_KINDS = new Set(["OVERLOAD", "LAG"]);
-let incidentsByIdentity = new Map();
+const kindSelect = document.getElementById("incident-kind");
+/** The open ones first, and then the newest. */
+let incidents = [];
 
 export const getIncidentIdentity = (incident) => JSON.stringify([incident.kind, incident.subject, incident.start_time_ms]);
 
@@ -25,13 +27,18 @@ function createExplanation(cause, { kind, samples }) {
 }
 
 function createDuration(millis, { end_time_ms: endMillis }) {
-  return endMillis === null ? createElement("span", { className: "warning" }, `Open, ${formatMillis(millis)}`) : formatMillis(millis);
+  if (endMillis === null) return createElement("span", { className: "warning" }, `Open, ${formatMillis(millis)}`);
+  return millis > 0 ? formatMillis(millis) : "–";
+}
+
+function createStartButton(millis, incident) {
+  return createElement("button", { className: "link", title: "Inspect this incident", value: getIncidentIdentity(incident) }, formatTime(millis));
 }
 
 const renderTable = createTable("incidents", {
   getKey: getIncidentIdentity,
   columns: {
-    Start: createColumn("start_time_ms", (millis, incident) => createElement("button", { value: getIncidentIdentity(incident) }, formatTime(millis))),
+    Start: createColumn("start_time_ms", createStartButton),
     Duration: createColumn("durationMillis", createDuration),
     Kind: createColumn("kind", (kind) => createElement("b", {}, kind)),
     Subject: createColumn("subject"),
@@ -39,20 +46,47 @@ const renderTable = createTable("incidents", {
   },
 });
 
-/** Lists the open incidents first, and then the newest. */
+const renderSelectedKind = () => renderTable(incidents.filter(({ kind }) => [kind, ""].includes(kindSelect.value)));
+
+function renderKindOptions() {
+  const selectedKind = kindSelect.value;
+  const counts = new Map();
+  incidents.forEach(({ kind }) => counts.set(kind, (counts.get(kind) ?? 0) + 1));
+  const options = [...counts.keys()].sort().map((kind) => new Option(`${kind} (${counts.get(kind)})`, kind));
+  setContent("incident-kind", new Option(`All kinds (${incidents.length})`, ""), ...options);
+  kindSelect.value = counts.has(selectedKind) ? selectedKind : "";
+}
+
+/** Later incidents move an overload out of the visible rows of the table. The job's graph explains an open one. */
+function renderLastOverload() {
+  const overload = incidents.find((incident) => incident.kind === "OVERLOAD" && incident.end_time_ms !== null);
+  if (!overload) {
+    setContent("last-overload");
+    return;
+  }
+  const title = createElement("b", {}, "Last overload: ");
+  const start = createStartButton(overload.start_time_ms, overload);
+  setContent("last-overload", title, start, `, for ${formatMillis(overload.durationMillis)}`, createExplanation(overload.cause, overload));
+}
+
 export function renderIncidents(history) {
-  const incidents = history.incidents.map((incident) => ({
+  incidents = history.incidents.map((incident) => ({
     ...incident,
     durationMillis: Math.max(0, (incident.end_time_ms ?? history.now_ms) - incident.start_time_ms),
     samples: selectOverlapping(history.samples, incident.start_time_ms, incident.end_time_ms),
   }));
-  incidentsByIdentity = new Map(incidents.map((incident) => [getIncidentIdentity(incident), incident]));
-  renderTable(incidents.sort((a, b) => (b.end_time_ms === null) - (a.end_time_ms === null) || b.start_time_ms - a.start_time_ms));
+  incidents.sort((a, b) => (b.end_time_ms === null) - (a.end_time_ms === null) || b.start_time_ms - a.start_time_ms);
+  renderKindOptions();
+  renderSelectedKind();
+  renderLastOverload();
 }
 
 /** Calls `onSelect` with the incident that the user selects, which also has `durationMillis` and `samples`. */
 export function setIncidentListener(onSelect) {
-  document.querySelector("#incidents tbody").onclick = ({ target }) => {
-    if (incidentsByIdentity.has(target.value)) onSelect(incidentsByIdentity.get(target.value));
-  };
+  document.addEventListener("click", ({ target }) => {
+    const incident = target.matches("button.link") && incidents.find((candidate) => getIncidentIdentity(candidate) === target.value);
+    if (incident) onSelect(incident);
+  });
 }
+
+kindSelect.onchange = renderSelectedKind;

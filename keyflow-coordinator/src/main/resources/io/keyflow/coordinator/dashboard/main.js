@@ -114,6 +114,6 @@ signOutButton.onclick = () => {
   location.replace("/");
 };
 pollForever(STATUS_ELEMENT_IDS, refreshStatus, renderStatusFailure);
-pollPanel("history-problem", ["charts", "incidents"], refreshHistory, renderHistory);
+pollPanel("history-problem", ["charts", "last-overload", "incidents"], refreshHistory, renderHistory);
 pollPanel("checkpoints-problem", ["checkpoints"], async () => renderCheckpoints((await fetchJson("/v1/checkpoints")).checkpoints.toReversed()));
 pollPanel("rejected-problem", ["rejected"], async () => renderRejectedRecords((await fetchJson("/v1/rejected")).records));

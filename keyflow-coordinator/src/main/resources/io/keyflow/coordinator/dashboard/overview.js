@@ -101,7 +101,7 @@ function renderLoad(status) {
     records_per_second: isComplete ? status.records_per_second : null,
     queries_per_second: isComplete ? status.queries_per_second : null,
     lag_ms: status.lag_ms,
-    source_lag_records: status.source_lag_outdated ? null : status.source_lag_records,
+    source_lag_records: isComplete && !status.source_lag_outdated ? status.source_lag_records : null,
     worker_count: status.workers.filter((worker) => worker.key_group_count > 0 && worker.state !== "SUSPECTED").length,
     operators: operators.flatMap(({ id, load }) => (load ? { id, ...load } : [])),
   });
