@@ -106,6 +106,11 @@ class RandomSimulationTest {
   }
 
   @Test
+  void savesNoExpiryFromTheSourceTimeThatAnotherTaskHasRegained() {
+    assertThat(listFailures(712_896)).isEmpty();
+  }
+
+  @Test
   void savesNoExpiryFromTheSourceTimeOfALeavingWorker() {
     assertThat(listFailures(531)).isEmpty();
   }

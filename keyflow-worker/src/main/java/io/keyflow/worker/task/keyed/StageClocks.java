@@ -27,7 +27,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Invariants: processing time is the cluster's (T2). Source time, on which TTL runs, passes no
  * timer that was due before it (T1). An epoch starts with the greatest source time of the stage's
- * tasks, so a task with overdue timers records how far its own key groups have expired.
+ * tasks, so a task that can be behind the others records how far its own key groups have expired.
  *
  * <p>Thread ownership: the keyed task's thread.
  */
@@ -299,7 +299,11 @@ final class StageClocks {
 
   private void recordExpiryLimits() {
     saved.clearExpiryLimits().addAllExpiryLimits(expiryLimits);
-    if (timeToLive != null && !haveTimersFired(getDueEventMillis(), processingMillis)) {
+    // Another task may have regained a greater source time, up to the restored job time.
+    boolean mayTrailOtherTasks =
+        !isExpiryLogged && !keyGroups.isEmpty() && saved.getSourceTimeMillis() < restoredJobMillis;
+    if (timeToLive != null
+        && (mayTrailOtherTasks || !haveTimersFired(getDueEventMillis(), processingMillis))) {
       BitSet others = (BitSet) keyGroups.clone();
       expiryLimits.forEach(limit -> others.andNot(KeyGroupSets.decode(limit.getKeyGroups())));
       saved.addExpiryLimits(
