@@ -3,6 +3,7 @@ package io.keyflow.testkit;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.keyflow.api.AsyncOptions;
 import io.keyflow.api.EventStream;
 import io.keyflow.api.Job;
 import io.keyflow.api.JobBuilder;
@@ -16,6 +17,7 @@ import io.keyflow.api.window.WindowResult;
 import io.keyflow.api.window.Windows;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.BiPredicate;
 import org.junit.jupiter.api.Test;
 
@@ -74,6 +76,29 @@ class BoundedInputTest {
       harness.endInput("a");
 
       assertThat(readOutput(harness)).hasSize(1000).containsOnly(1L);
+    }
+  }
+
+  @Test
+  void keepsLaterWindowsOpenForARunningAsyncCall() {
+    var response = new CompletableFuture<Long>();
+    Job job =
+        builder ->
+            countWindows(
+                    readTimes(builder, "a", true)
+                        .keyBy(Codecs.LONG, _ -> "key")
+                        .mapAsync("call", _ -> response, AsyncOptions.DEFAULT),
+                    "w")
+                .writeJson("out", Long.class, _ -> "");
+    try (var harness = new JobHarness(job)) {
+      sendTimes(harness, "a", 1, 2);
+      harness.endInput("a");
+      assertThat(harness.getOutput("out")).isEmpty();
+
+      response.complete(7L);
+      harness.awaitRunningCalls(Duration.ofSeconds(30));
+
+      assertThat(readOutput(harness)).containsExactly(2L);
     }
   }
 

@@ -11,7 +11,7 @@ import java.util.List;
  * timestamp more than {@code maxStepMillis} after its predecessors is a jump: the end of a gap in
  * the input, or a wrong clock. A later timestamp that returns to the time before the jump cancels
  * it. A jump that lasts for {@code jumpDelayNanos} is trusted, with all that followed it. The
- * split's first timestamp is a jump too, and is trusted sooner once some others agree with it.
+ * split's first timestamp is a jump too, which a backfill confirms sooner.
  *
  * <p>Invariants: the trusted time never decreases; {@code origins} ascends, and its first element
  * is the trusted time.
@@ -24,10 +24,10 @@ final class EventTimeline {
   /** Jumps that are closer together than this fraction of the delay share an entry. */
   private static final int ENTRIES_PER_DELAY = 16;
 
-  /** The first jump needs only this fraction of the delay, once it has that many timestamps. */
+  /** The first jump needs only this fraction of the delay, after that many old events. */
   private static final int DELAYS_PER_FIRST_DELAY = 20;
 
-  private static final int MIN_FIRST_TIMESTAMP_COUNT = 10;
+  private static final int MIN_OLD_EVENT_COUNT = 10;
 
   private final long maxDisorderMillis;
   private final long maxStepMillis;
@@ -40,7 +40,7 @@ final class EventTimeline {
   private int jumpCount;
   private long headMillis = NONE;
   private long readingNanos;
-  private long timestampCount;
+  private long oldEventCount;
 
   EventTimeline(long maxDisorderMillis, long maxStepMillis, long jumpDelayNanos) {
     this.maxDisorderMillis = maxDisorderMillis;
@@ -65,7 +65,6 @@ final class EventTimeline {
 
   /** Adds a timestamp, which may exceed the usual step by {@code extraStepMillis}. */
   void addTimestamp(long timestamp, long extraStepMillis) {
-    timestampCount++;
     if (timestamp > headMillis) {
       if (timestamp > headMillis + maxStepMillis + extraStepMillis) {
         addJump(readingNanos);
@@ -75,6 +74,11 @@ final class EventTimeline {
       // An older timestamp is late whatever becomes of the jumps, so it is no evidence.
       cancelJumpsAfter(timestamp);
     }
+  }
+
+  /** Counts an event that is too old to be live input, as in a backfill. */
+  void countOldEvent() {
+    oldEventCount++;
   }
 
   /** Cancels all jumps, and raises the trusted time to {@code timestamp}. */
@@ -120,7 +124,7 @@ final class EventTimeline {
   }
 
   private long computeOldestJumpDelayNanos() {
-    return origins[0] == NONE && timestampCount >= MIN_FIRST_TIMESTAMP_COUNT
+    return origins[0] == NONE && oldEventCount >= MIN_OLD_EVENT_COUNT
         ? jumpDelayNanos / DELAYS_PER_FIRST_DELAY
         : jumpDelayNanos;
   }

@@ -123,6 +123,7 @@ final class SplitWatermark {
       }
     } else {
       liveEventExcess--;
+      timeline.countOldEvent();
       if (readUpToNanos < sampleNanos - MAX_READING_GAP_NANOS) {
         timeline.addReadingTime(BACKLOG_EVENT_NANOS);
       }
