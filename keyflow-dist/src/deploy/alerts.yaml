@@ -93,7 +93,7 @@ groups:
         for: 5m
         labels: {severity: warning}
         annotations:
-          summary: "The cluster reports {{ $labels.code }}. See docs/operations.md."
+          summary: "The cluster reports {{ $labels.code }}. See docs/monitoring.md."
       - alert: KeyflowCertificateExpiring
         expr: min by (job, certificate) (keyflow_certificate_remaining_seconds < clamp_max(keyflow_certificate_lifetime_seconds / 4, 30 * 86400))
         labels: {severity: warning}
@@ -122,7 +122,25 @@ groups:
         for: 5m
         labels: {severity: warning}
         annotations:
-          summary: The job is more than 10 s behind its input.
+          summary: The job is more than 10 s behind its input. keyflow history shows the cause.
+      - alert: KeyflowBottleneck
+        expr: max by (job, operator) (keyflow_operator_bottleneck) == 1
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.operator }} is saturated. keyflow status names the cause and the action."
+      - alert: KeyflowLittleSpareCapacity
+        expr: max by (job, operator) (keyflow_operator_busy_ratio{operator!~"sink:.*"}) > 0.7
+        for: 15m
+        labels: {severity: info}
+        annotations:
+          summary: "{{ $labels.operator }} is {{ $value | humanizePercentage }} busy, so a recovery would catch up slowly. Add workers."
+      - alert: KeyflowWorkerMissing
+        expr: max by (job, kind) (keyflow_cluster_incidents{kind=~"WORKER_LOST|WORKER_REMOVED"}) > 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: A lost or removed worker has neither returned nor been replaced.
       - alert: KeyflowFrequentRecoveries
         expr: delta(max by (job) (keyflow_cluster_attempt >= 0)[15m:]) > 5
         labels: {severity: warning}

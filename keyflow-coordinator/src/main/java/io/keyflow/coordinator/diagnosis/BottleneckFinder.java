@@ -1,5 +1,6 @@
 package io.keyflow.coordinator.diagnosis;
 
+import io.keyflow.protocol.OperatorIds;
 import static java.util.Objects.requireNonNull;
 
 import io.keyflow.coordinator.status.Bottleneck;
@@ -30,8 +31,8 @@ final class BottleneckFinder {
   /** An operator is skewed if its mean busy ratio is at most this fraction of the greatest. */
   private static final double MAX_SKEWED_MEAN = 0.7;
 
-  private static final double MIN_HOT_KEY_SHARE = 0.5;
-  private static final double MIN_SKEWED_HOT_KEY_SHARE = 0.3;
+  private static final double DOMINANT_KEY_SHARE = 0.5;
+  private static final double MIN_HOT_KEY_SHARE = 0.3;
   private static final double MIN_SLOWDOWN = 2;
 
   /** A task that is mostly idle has small batches, so its time per record means little. */
@@ -66,6 +67,7 @@ final class BottleneckFinder {
         .filter(operator -> operator.load() != null && operator.kind() != OperatorStatus.Kind.SINK)
         .filter(operator -> getLoad(operator).maxBusyRatio() >= MIN_SLOW_BUSY_RATIO)
         .filter(operator -> computeSlowdown(operator, workers) >= MIN_SLOWDOWN)
+        .filter(operator -> findHotKey(operator, getBusiestWorker(operator, workers), DOMINANT_KEY_SHARE).isEmpty())
         .max(Comparator.comparingDouble(operator -> getLoad(operator).maxBusyRatio()))
         .map(operator -> getLoad(operator).busiestWorker());
   }
@@ -111,16 +113,14 @@ final class BottleneckFinder {
     boolean isSource = operator.kind() == OperatorStatus.Kind.SOURCE;
     boolean isSkewed = load.busyRatio() <= MAX_SKEWED_MEAN * load.maxBusyRatio();
     double slowdown = computeSlowdown(operator, workers);
-    double minKeyRate = taskRate * (isSkewed ? MIN_SKEWED_HOT_KEY_SHARE : MIN_HOT_KEY_SHARE);
+    boolean isSlow = isSkewed && slowdown >= MIN_SLOWDOWN;
+    // The events of a key can be expensive, so a dominant key explains a slow task too.
     HotKey hotKey =
-        worker.statistics().getHotKeysList().stream()
-            .filter(key -> !isSource && key.getStage().equals(operator.name()))
-            .filter(key -> key.getRecordsPerSecond() >= minKeyRate)
-            .findFirst()
+        findHotKey(operator, worker, isSkewed && !isSlow ? MIN_HOT_KEY_SHARE : DOMINANT_KEY_SHARE)
             .orElse(null);
     Bottleneck.Cause cause;
     String explanation;
-    if (isSkewed && slowdown >= MIN_SLOWDOWN) {
+    if (isSlow && hotKey == null) {
       cause = Bottleneck.Cause.SLOW_WORKER;
       explanation =
           "That task takes %d times as long per record as the other workers'. Check its machine, and whether some of its %s are expensive."
@@ -150,7 +150,7 @@ final class BottleneckFinder {
         operator.id(),
         cause,
         worker.name(),
-        cause == Bottleneck.Cause.HOT_KEY ? requireNonNull(hotKey).getKey() : null,
+        hotKey == null ? null : hotKey.getKey(),
         "%s '%s' is the bottleneck: its tasks are %d%% busy on average, and one on %s is %d%% busy with %d records/s. %s"
             .formatted(
                 isSource ? "Source" : "Stage",
@@ -160,6 +160,16 @@ final class BottleneckFinder {
                 Math.round(100 * load.maxBusyRatio()),
                 Math.round(taskRate),
                 explanation));
+  }
+
+  /** Returns a key that has at least {@code minShare} of the rate of the worker's busiest task. */
+  private static Optional<HotKey> findHotKey(OperatorStatus operator, WorkerLoad worker, double minShare) {
+    double taskRate =
+        worker.findOperator(operator.id()).orElseThrow().getBusiestTaskRecordsPerSecond();
+    return worker.statistics().getHotKeysList().stream()
+        .filter(key -> OperatorIds.getStageId(key.getStage()).equals(operator.id()))
+        .filter(key -> key.getRecordsPerSecond() >= minShare * taskRate)
+        .findFirst();
   }
 
   /** Returns the busiest task's time per record over that of the other workers, or 0 if unknown. */

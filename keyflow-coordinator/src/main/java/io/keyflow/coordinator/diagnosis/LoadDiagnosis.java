@@ -26,6 +26,9 @@ import org.jspecify.annotations.Nullable;
 public final class LoadDiagnosis implements LeaderComponent {
   private static final int MAX_HOT_KEY_COUNT = 10;
 
+  /** Longer than the averages, in which the last task to work off a backlog looks slow. */
+  private static final long MIN_SLOW_MILLIS = 6000;
+
   /** The fields of these names in {@link ClusterStatus}. */
   public record Result(
       List<OperatorStatus> operators,
@@ -39,6 +42,8 @@ public final class LoadDiagnosis implements LeaderComponent {
   private final Map<String, SinkMeter> metersBySink = new TreeMap<>();
   private Optional<JobGraph> graph = Optional.empty();
   private long countedCheckpointId = -1;
+  private Optional<String> slowWorker = Optional.empty();
+  private long slowSinceNanos;
 
   public LoadDiagnosis(LeaderContext context, Membership membership, HealthMonitor health) {
     this.context = context;
@@ -84,6 +89,7 @@ public final class LoadDiagnosis implements LeaderComponent {
             meter.recordProgress(OutputQueries.getPublishedCheckpointId(metadata, sink), nowNanos));
   }
 
+  /** Must be called every few seconds, because it follows how long a worker has been slow. */
   public Result diagnoseLoad() {
     List<WorkerLoad> workers =
         membership.listOwners().stream()
@@ -96,13 +102,18 @@ public final class LoadDiagnosis implements LeaderComponent {
             meter.getLoad(context.getNowNanos()).ifPresent(load -> sinkLoads.put(sink, load)));
     List<OperatorStatus> operators =
         graph.map(job -> OperatorGraph.listOperators(job, workers, sinkLoads)).orElse(List.of());
+    Optional<String> found = BottleneckFinder.findSlowWorker(operators, workers);
+    if (!found.equals(slowWorker)) {
+      slowWorker = found;
+      slowSinceNanos = context.getNowNanos();
+    }
     return new Result(
         operators,
         BottleneckFinder.findBottleneck(operators, workers).orElse(null),
         health
             .findSlowMember()
             .map(WorkerSession::getName)
-            .or(() -> BottleneckFinder.findSlowWorker(operators, workers))
+            .or(() -> found.filter(_ -> context.getMillisSince(slowSinceNanos) >= MIN_SLOW_MILLIS))
             .orElse(null),
         listHotKeys(workers));
   }

@@ -6,7 +6,7 @@ package io.keyflow.coordinator.history;
  * @param subject empty if there is none
  * @param ageMillis how long it is known to have held when it is first seen
  * @param minDurationMillis a shorter period is no incident
- * @param lagMillis the incident keeps the latest cause with the greatest value
+ * @param lagMillis 0 unless the condition is a lag, whose greatest value the incident keeps
  */
 record Condition(
     String kind,

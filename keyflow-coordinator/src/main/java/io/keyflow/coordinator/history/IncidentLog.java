@@ -22,6 +22,9 @@ final class IncidentLog {
   /** A condition that returns within this time continues its incident. */
   private static final long REOPEN_MILLIS = 10_000;
 
+  /** A lag outlasts what has caused it, so its cause is final once the averages have settled. */
+  private static final long LAG_CAUSE_MILLIS = 5000;
+
   private static final int MAX_CAUSE_LENGTH = 700;
 
   private record Key(String kind, String subject) {
@@ -154,10 +157,12 @@ final class IncidentLog {
                 .setKind(condition.kind())
                 .setSubject(condition.subject())
                 .setStartTimeMillis(startMillis);
-    if (condition.lagMillis() >= incident.getPeakLagMillis()) {
-      incident.setPeakLagMillis(condition.lagMillis()).setCause(condition.cause());
+    if (condition.lagMillis() == 0
+        || incident.getCause().isEmpty()
+        || nowMillis - incident.getStartTimeMillis() <= LAG_CAUSE_MILLIS) {
+      incident.setCause(condition.cause());
     }
-    putIncident(incident);
+    putIncident(incident.setPeakLagMillis(Math.max(incident.getPeakLagMillis(), condition.lagMillis())));
   }
 
   private static String limitCause(String cause) {

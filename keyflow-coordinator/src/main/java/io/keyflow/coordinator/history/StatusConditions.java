@@ -130,13 +130,12 @@ final class StatusConditions {
               MIN_DURATION_MILLIS));
     }
     long lagMillis = status.lagMs();
-    String lag = "The lag reached %d s. ".formatted(lagMillis / 1000);
     if (bottleneck != null && !isSink && lagMillis >= MIN_OVERLOAD_LAG_MILLIS) {
       conditions.add(
           new Condition(
               IncidentKind.OVERLOAD.name(),
               bottleneck.operator(),
-              lag + bottleneck.message(),
+              bottleneck.message(),
               0,
               MIN_DURATION_MILLIS,
               lagMillis));
@@ -145,7 +144,7 @@ final class StatusConditions {
           new Condition(
               IncidentKind.LAG.name(),
               "",
-              lag + explainLag(status),
+              explainLag(status),
               0,
               MIN_LAG_DURATION_MILLIS,
               lagMillis));

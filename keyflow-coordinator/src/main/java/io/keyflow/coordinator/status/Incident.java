@@ -22,6 +22,8 @@ public record Incident(
         stored.getSubject().isEmpty() ? null : stored.getSubject(),
         stored.getStartTimeMillis(),
         stored.hasEndTimeMillis() ? stored.getEndTimeMillis() : null,
-        stored.getCause());
+        stored.getPeakLagMillis() == 0
+            ? stored.getCause()
+            : "The lag reached %d s. %s".formatted(stored.getPeakLagMillis() / 1000, stored.getCause()));
   }
 }

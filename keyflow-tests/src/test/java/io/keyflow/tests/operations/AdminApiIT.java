@@ -1,5 +1,7 @@
 package io.keyflow.tests.operations;
 
+import java.util.stream.Stream;
+import static java.util.stream.Collectors.joining;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -82,15 +84,17 @@ class AdminApiIT {
 
   @Test
   void exampleAlertsUseExistingMetrics() throws IOException {
-    String coordinatorMetrics =
-        admin.getText(
-            cluster.getProcesses().getNode("coordinator-0").getAddress().getHttpEndpoint(),
-            "/metrics");
+    // Only the leader has the metrics of the operators.
     String metrics =
-        coordinatorMetrics
-            + admin.getText(
-                cluster.getProcesses().getNode("worker-0").getAddress().getHttpEndpoint(),
-                "/metrics");
+        await()
+            .atMost(CounterCluster.TIMEOUT)
+            .until(
+                () ->
+                    Stream.of("coordinator-0", "coordinator-1", "coordinator-2", "worker-0")
+                        .map(name -> cluster.getProcesses().getNode(name).getAddress())
+                        .map(address -> admin.getText(address.getHttpEndpoint(), "/metrics"))
+                        .collect(joining()),
+                text -> text.contains("keyflow_operator_"));
     String alerts = Files.readString(Installation.getHome().resolve("deploy/alerts.yaml"));
 
     // SecureClusterIT checks the metrics of credentials, which only a secured cluster has.

@@ -103,7 +103,9 @@ class BottleneckScenarioTest extends SimulationScenario {
     startJob();
 
     getWorker(1).setRecordCost("keys", HIGH_COST);
-    runForSeconds(7);
+    runForSeconds(4);
+    assertThat(driver.getStatus().slowestWorker()).isNull();
+    driver.waitUntil(() -> "a slowest worker", () -> driver.getStatus().slowestWorker() != null);
 
     ClusterStatus status = driver.getStatus();
     assertThat(status.bottleneck().cause()).isEqualTo(Bottleneck.Cause.SLOW_WORKER);

@@ -1,5 +1,7 @@
 package io.keyflow.worker.dataflow;
 
+import java.util.HashSet;
+import java.util.Set;
 import io.keyflow.protocol.control.HotKey;
 import io.keyflow.worker.task.keyed.KeySample;
 import io.keyflow.worker.task.keyed.KeyedTask;
@@ -20,7 +22,7 @@ import java.util.Map;
 final class HotKeyEstimator {
   private static final int MAX_KEY_COUNT = 5;
   private static final int MIN_SAMPLE_COUNT = 5;
-  private static final double MIN_RECORD_FRACTION = 0.01;
+  private static final double MIN_TASK_FRACTION = 0.02;
   private static final int SUFFICIENT_SAMPLE_COUNT = 200;
   private static final long MAX_WINDOW_NANOS = 15_000_000_000L;
 
@@ -44,14 +46,19 @@ final class HotKeyEstimator {
     }
     previousNanos = nowNanos;
     for (HotKey.Builder hotKey : hotKeys) {
-      hotKey.setRecordFraction((float) (hotKey.getRecordsPerSecond() / totalRate));
+      hotKey.setRecordFraction((float) (hotKey.getRecordsPerSecond() / Math.max(totalRate, Double.MIN_NORMAL)));
     }
-    return hotKeys.stream()
-        .filter(hotKey -> hotKey.getRecordFraction() >= MIN_RECORD_FRACTION)
-        .map(HotKey.Builder::build)
-        .sorted(Comparator.comparingDouble(HotKey::getRecordsPerSecond).reversed())
-        .limit(MAX_KEY_COUNT)
-        .toList();
+    hotKeys.sort(Comparator.comparingDouble(HotKey.Builder::getRecordsPerSecond).reversed());
+    List<HotKey> selected = new ArrayList<>();
+    Set<String> stages = new HashSet<>();
+    for (HotKey.Builder hotKey : hotKeys) {
+      // A slow stage has a low rate, so the keys of the others must not displace its busiest.
+      boolean isFirstOfStage = stages.add(hotKey.getStage());
+      if (isFirstOfStage || selected.size() < MAX_KEY_COUNT) {
+        selected.add(hotKey.build());
+      }
+    }
+    return selected;
   }
 
   /** The recent samples of one key. */
@@ -96,9 +103,10 @@ final class HotKeyEstimator {
           estimate.recordCount += (double) interval.recordCount() / interval.samples().size();
         }
       }
+      double minRecordCount = MIN_TASK_FRACTION * recordCount;
       estimates.forEach(
           (sample, estimate) -> {
-            if (estimate.sampleCount >= MIN_SAMPLE_COUNT) {
+            if (estimate.sampleCount >= MIN_SAMPLE_COUNT && estimate.recordCount >= minRecordCount) {
               hotKeys.add(
                   HotKey.newBuilder()
                       .setStage(task.getDefinition().stage().name())
