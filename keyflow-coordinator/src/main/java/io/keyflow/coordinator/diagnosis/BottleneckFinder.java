@@ -39,7 +39,7 @@ final class BottleneckFinder {
   private static final double MIN_SLOW_BUSY_RATIO = 0.3;
 
   /** A sink that is always busy but publishes larger batches keeps up. */
-  private static final long MIN_SINK_DELAY_MILLIS = 3000;
+  private static final long MIN_SINK_DELAY_MILLIS = 5000;
 
   private BottleneckFinder() {}
 

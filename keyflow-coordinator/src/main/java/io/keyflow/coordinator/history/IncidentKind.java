@@ -7,7 +7,7 @@ import java.util.stream.Stream;
 
 /** The kinds of incidents besides the wait reasons, each of whose codes is a kind too. */
 public enum IncidentKind {
-  /** The lag is high, and a source or stage is the bottleneck. */
+  /** A source or stage is the bottleneck, with a high lag or for a long time. */
   OVERLOAD,
   /** The lag is high without a bottleneck. */
   LAG,

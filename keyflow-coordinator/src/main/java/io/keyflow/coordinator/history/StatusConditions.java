@@ -21,10 +21,14 @@ import java.util.stream.Stream;
 /** Finds the conditions that a status shows. */
 final class StatusConditions {
   private static final long MIN_OVERLOAD_LAG_MILLIS = 2000;
+
+  /** A bottleneck that lasts this long is an overload, whatever the lag is. */
+  private static final long MIN_SATURATION_MILLIS = 10_000;
+
   private static final long MIN_LAG_MILLIS = 5000;
   private static final long MIN_DURATION_MILLIS = 1500;
 
-  /** For a few seconds after a recovery, backups are seeded and one worker can be slower. */
+  /** For a few seconds after a start, backups are seeded, and a worker or a sink can be slower. */
   private static final long SETTLING_MILLIS = 5000;
 
   /** The averages of the operators' load need this long to show a bottleneck. */
@@ -127,18 +131,18 @@ final class StatusConditions {
               IncidentKind.SINK_DELAYED,
               bottleneck.operator(),
               bottleneck.message(),
-              MIN_DURATION_MILLIS));
+              SETTLING_MILLIS));
     }
     long lagMillis = status.lagMs();
-    if (bottleneck != null && !isSink && lagMillis >= MIN_OVERLOAD_LAG_MILLIS) {
+    if (bottleneck != null && !isSink) {
       conditions.add(
           new Condition(
               IncidentKind.OVERLOAD.name(),
               bottleneck.operator(),
               bottleneck.message(),
               0,
-              MIN_DURATION_MILLIS,
-              lagMillis));
+              lagMillis >= MIN_OVERLOAD_LAG_MILLIS ? MIN_DURATION_MILLIS : MIN_SATURATION_MILLIS,
+              Math.max(1, lagMillis)));
     } else if (lagMillis >= MIN_LAG_MILLIS) {
       conditions.add(
           new Condition(

@@ -22,7 +22,7 @@ public record Incident(
         stored.getSubject().isEmpty() ? null : stored.getSubject(),
         stored.getStartTimeMillis(),
         stored.hasEndTimeMillis() ? stored.getEndTimeMillis() : null,
-        stored.getPeakLagMillis() == 0
+        stored.getPeakLagMillis() < 1000
             ? stored.getCause()
             : "The lag reached %d s. %s".formatted(stored.getPeakLagMillis() / 1000, stored.getCause()));
   }

@@ -53,4 +53,7 @@ public interface AsyncCalls {
 
   /** Returns the number of keys with an event that awaits free capacity. */
   int getWaitingKeyCount();
+
+  /** Returns whether events wait for the capacity, or for the earlier calls of their key. */
+  boolean isSaturated();
 }

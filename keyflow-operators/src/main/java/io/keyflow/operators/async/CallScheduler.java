@@ -163,6 +163,16 @@ public final class CallScheduler<O> implements AsyncCalls {
     return waitingKeys.size() + waitingHeldKeys.size();
   }
 
+  /** A key with a lasting backlog is never removed, so it becomes the first of the map. */
+  @Override
+  public boolean isSaturated() {
+    if (isPaused || callsByKey.isEmpty()) {
+      return false;
+    }
+    KeyCalls<O> oldest = callsByKey.values().iterator().next();
+    return !waitingKeys.isEmpty() || (!oldest.isHeld && oldest.getNextSequence() < oldest.endSequence);
+  }
+
   /** Returns the keys that have a call or await one. */
   public List<GroupedKey> listKeys() {
     return List.copyOf(callsByKey.keySet());

@@ -43,6 +43,21 @@ class HistoryScenarioTest extends SimulationScenario {
   }
 
   @Test
+  void recordsALastingBottleneckWithoutALag() {
+    startCluster(3);
+    cluster.getProducer().raiseRate();
+    String key = cluster.getProducer().getKeys().getFirst();
+    cluster.getProducer().setKeySupplier(() -> key);
+    setGroupCost(Duration.ZERO);
+    cluster.getWorkers().forEach(worker -> worker.setRecordCost("keys", Duration.ofNanos(930_000)));
+    runForSeconds(18);
+
+    ClusterHistory history = getHistory();
+    assertThat(history.samples().subList(2, history.samples().size())).allMatch(sample -> sample.lagMs() < 2000);
+    assertThat(getIncident(history, "OVERLOAD").cause()).contains(key);
+  }
+
+  @Test
   void continuesAnOpenIncidentUnderTheNextLeader() {
     startCluster(3);
     setGroupCost(Duration.ofMillis(90));

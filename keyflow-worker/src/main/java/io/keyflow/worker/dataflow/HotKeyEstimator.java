@@ -23,6 +23,7 @@ final class HotKeyEstimator {
   private static final int MAX_KEY_COUNT = 5;
   private static final int MIN_SAMPLE_COUNT = 5;
   private static final double MIN_TASK_FRACTION = 0.02;
+  private static final double OBVIOUS_SAMPLE_FRACTION = 0.2;
   private static final int SUFFICIENT_SAMPLE_COUNT = 200;
   private static final long MAX_WINDOW_NANOS = 15_000_000_000L;
 
@@ -103,10 +104,16 @@ final class HotKeyEstimator {
           estimate.recordCount += (double) interval.recordCount() / interval.samples().size();
         }
       }
+      double meanCount = (double) sampleCount / Math.max(1, estimates.size());
+      // Under an even load, the sample counts scatter around the mean by about its square root.
+      double minSampleCount =
+          Math.max(
+              MIN_SAMPLE_COUNT,
+              Math.min(OBVIOUS_SAMPLE_FRACTION * sampleCount, 2 * meanCount + 5 * Math.sqrt(meanCount)));
       double minRecordCount = MIN_TASK_FRACTION * recordCount;
       estimates.forEach(
           (sample, estimate) -> {
-            if (estimate.sampleCount >= MIN_SAMPLE_COUNT && estimate.recordCount >= minRecordCount) {
+            if (estimate.sampleCount >= minSampleCount && estimate.recordCount >= minRecordCount) {
               hotKeys.add(
                   HotKey.newBuilder()
                       .setStage(task.getDefinition().stage().name())

@@ -1,5 +1,6 @@
 package io.keyflow.worker.dataflow;
 
+import java.util.SplittableRandom;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -41,6 +42,20 @@ class DataflowHotKeyTest {
       assertThat(hotKeys).extracting(key -> Math.round(100 * key.getRecordFraction())).containsExactly(75, 25);
       assertThat(hotKeys)
           .allMatch(key -> key.getTruncated() && key.getKey().equals(prefix.substring(0, 128)));
+    }
+  }
+
+  @Test
+  void findsNoHotKeyUnderAnEvenRandomLoad() {
+    try (var cluster = startJob()) {
+      var random = new SplittableRandom(1);
+      for (int second = 0; second < 10; second++) {
+        for (int index = 0; index < 150; index++) {
+          appendEvents(cluster, random.nextInt(70) + "{" + TestCluster.KEYS.getFirst() + "}", 1);
+        }
+
+        assertThat(sampleAfterASecond(cluster)).isEmpty();
+      }
     }
   }
 
