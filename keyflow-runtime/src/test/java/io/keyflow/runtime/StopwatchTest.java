@@ -1,7 +1,9 @@
 package io.keyflow.runtime;
 
-import org.junit.jupiter.api.Test;
 import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.api.Test;
+
 class StopwatchTest {
   @Test
   void sumsTheEndedPeriodsAndTheOneInProgress() {

@@ -1,8 +1,9 @@
 package io.keyflow.cli.admin;
 
-import org.junit.jupiter.api.Test;
 import static org.assertj.core.api.Assertions.assertThat;
+
 import io.keyflow.server.Json;
+import org.junit.jupiter.api.Test;
 
 class HistoryCommandTest {
   @Test

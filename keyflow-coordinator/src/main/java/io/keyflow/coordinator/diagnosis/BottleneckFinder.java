@@ -1,10 +1,10 @@
 package io.keyflow.coordinator.diagnosis;
 
-import io.keyflow.protocol.OperatorIds;
 import static java.util.Objects.requireNonNull;
 
 import io.keyflow.coordinator.status.Bottleneck;
 import io.keyflow.coordinator.status.OperatorStatus;
+import io.keyflow.protocol.OperatorIds;
 import io.keyflow.protocol.control.HotKey;
 import io.keyflow.protocol.control.OperatorStatistics;
 import java.util.Collections;
@@ -67,7 +67,10 @@ final class BottleneckFinder {
         .filter(operator -> operator.load() != null && operator.kind() != OperatorStatus.Kind.SINK)
         .filter(operator -> getLoad(operator).maxBusyRatio() >= MIN_SLOW_BUSY_RATIO)
         .filter(operator -> computeSlowdown(operator, workers) >= MIN_SLOWDOWN)
-        .filter(operator -> findHotKey(operator, getBusiestWorker(operator, workers), DOMINANT_KEY_SHARE).isEmpty())
+        .filter(
+            operator ->
+                findHotKey(operator, getBusiestWorker(operator, workers), DOMINANT_KEY_SHARE)
+                    .isEmpty())
         .max(Comparator.comparingDouble(operator -> getLoad(operator).maxBusyRatio()))
         .map(operator -> getLoad(operator).busiestWorker());
   }
@@ -163,7 +166,8 @@ final class BottleneckFinder {
   }
 
   /** Returns a key that has at least {@code minShare} of the rate of the worker's busiest task. */
-  private static Optional<HotKey> findHotKey(OperatorStatus operator, WorkerLoad worker, double minShare) {
+  private static Optional<HotKey> findHotKey(
+      OperatorStatus operator, WorkerLoad worker, double minShare) {
     double taskRate =
         worker.findOperator(operator.id()).orElseThrow().getBusiestTaskRecordsPerSecond();
     return worker.statistics().getHotKeysList().stream()

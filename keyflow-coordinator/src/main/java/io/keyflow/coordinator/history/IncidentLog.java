@@ -162,7 +162,8 @@ final class IncidentLog {
         || nowMillis - incident.getStartTimeMillis() <= LAG_CAUSE_MILLIS) {
       incident.setCause(condition.cause());
     }
-    putIncident(incident.setPeakLagMillis(Math.max(incident.getPeakLagMillis(), condition.lagMillis())));
+    putIncident(
+        incident.setPeakLagMillis(Math.max(incident.getPeakLagMillis(), condition.lagMillis())));
   }
 
   private static String limitCause(String cause) {

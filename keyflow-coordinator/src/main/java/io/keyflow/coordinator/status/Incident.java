@@ -24,6 +24,7 @@ public record Incident(
         stored.hasEndTimeMillis() ? stored.getEndTimeMillis() : null,
         stored.getPeakLagMillis() < 1000
             ? stored.getCause()
-            : "The lag reached %d s. %s".formatted(stored.getPeakLagMillis() / 1000, stored.getCause()));
+            : "The lag reached %d s. %s"
+                .formatted(stored.getPeakLagMillis() / 1000, stored.getCause()));
   }
 }

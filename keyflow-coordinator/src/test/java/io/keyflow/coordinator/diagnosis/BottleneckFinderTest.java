@@ -1,18 +1,20 @@
 package io.keyflow.coordinator.diagnosis;
 
-import io.keyflow.coordinator.status.Bottleneck;
-import org.junit.jupiter.params.provider.CsvSource;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import io.keyflow.api.JobBuilder;
-import io.keyflow.api.graph.JobGraph;
 import io.keyflow.api.function.KeyedFunction;
+import io.keyflow.api.graph.JobGraph;
+import io.keyflow.coordinator.status.Bottleneck;
+import io.keyflow.coordinator.status.OperatorStatus;
+import io.keyflow.protocol.control.WorkerStatistics;
 import java.util.List;
 import java.util.Map;
-import io.keyflow.coordinator.status.OperatorStatus;
 import java.util.Optional;
-import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.api.Test;
-import io.keyflow.protocol.control.WorkerStatistics;
-import static org.assertj.core.api.Assertions.assertThat;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
 /** The job is a source, two stages and a sink in a row, on two workers with one task of each. */
 class BottleneckFinderTest {
   private final WorkerStatistics.Builder left = WorkerStatistics.newBuilder();
@@ -63,7 +65,8 @@ class BottleneckFinderTest {
     "0.2, 1000, 400, SLOW_WORKER",
     "0.2, 1000, 100, SLOW_WORKER"
   })
-  void tellsTheCausesApart(float otherBusyRatio, float otherRate, float keyRate, Bottleneck.Cause cause) {
+  void tellsTheCausesApart(
+      float otherBusyRatio, float otherRate, float keyRate, Bottleneck.Cause cause) {
     addTask(left, "stage:first", 1000, 1, 0);
     addTask(right, "stage:first", otherRate, otherBusyRatio, 0);
     left.addHotKeysBuilder().setStage("first").setKey("a\nb").setRecordsPerSecond(keyRate);
@@ -114,7 +117,11 @@ class BottleneckFinderTest {
   }
 
   private static void addTask(
-      WorkerStatistics.Builder worker, String id, float rate, float busyRatio, float backpressureRatio) {
+      WorkerStatistics.Builder worker,
+      String id,
+      float rate,
+      float busyRatio,
+      float backpressureRatio) {
     worker
         .addOperatorsBuilder()
         .setId(id)

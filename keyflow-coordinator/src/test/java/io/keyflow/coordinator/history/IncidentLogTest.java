@@ -1,15 +1,17 @@
 package io.keyflow.coordinator.history;
 
-import java.nio.file.Files;
-import java.io.IOException;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import io.keyflow.coordinator.status.Incident;
-import java.util.List;
-import java.nio.file.Path;
+import io.keyflow.coordinator.status.WaitReason;
 import io.keyflow.protocol.history.StoredIncident;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
-import io.keyflow.coordinator.status.WaitReason;
-import static org.assertj.core.api.Assertions.assertThat;
+
 class IncidentLogTest {
   private final IncidentLog log = new IncidentLog(List.of());
 
@@ -45,7 +47,9 @@ class IncidentLogTest {
     log.applyConditions(List.of(), 3000);
     log.markWritten(written);
 
-    assertThat(log.listUnwrittenIncidents()).singleElement().matches(StoredIncident::hasEndTimeMillis);
+    assertThat(log.listUnwrittenIncidents())
+        .singleElement()
+        .matches(StoredIncident::hasEndTimeMillis);
   }
 
   @Test

@@ -1,13 +1,15 @@
 package io.keyflow.coordinator.history;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import io.keyflow.coordinator.metadata.HistoryTransitions;
 import io.keyflow.protocol.history.HistoryUpdate;
-import java.util.List;
-import java.util.Optional;
 import io.keyflow.protocol.history.StoredHistory;
 import io.keyflow.protocol.history.StoredSample;
+import java.util.List;
+import java.util.Optional;
 import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.assertThat;
+
 class SampleRetentionTest {
   private static final long HOUR_MILLIS = 3_600_000;
 
@@ -36,7 +38,8 @@ class SampleRetentionTest {
     recordSamples(12 * HOUR_MILLIS, createSample(50, 256));
 
     assertThat(history.getSerializedSize()).isLessThan(3 * SampleRetention.MAX_TIER_BYTES + 20_000);
-    assertThat(nowMillis - history.getSamples(0).getStartTimeMillis()).isGreaterThan(6 * HOUR_MILLIS);
+    assertThat(nowMillis - history.getSamples(0).getStartTimeMillis())
+        .isGreaterThan(6 * HOUR_MILLIS);
   }
 
   @Test
@@ -46,7 +49,11 @@ class SampleRetentionTest {
     long peakMillis = nowMillis;
     recordSamples(
         10_000,
-        usual.toBuilder().setLagMillis(9000).setRecordsPerSecond(300).setBottleneck("stage:0").build());
+        usual.toBuilder()
+            .setLagMillis(9000)
+            .setRecordsPerSecond(300)
+            .setBottleneck("stage:0")
+            .build());
     long gapMillis = nowMillis;
     nowMillis += 5000;
     recordSamples(10_000, usual);
@@ -80,7 +87,9 @@ class SampleRetentionTest {
           HistoryUpdate.newBuilder()
               .setSequence(history.getSequence() + 1)
               .addSamples(
-                  values.toBuilder().setStartTimeMillis(nowMillis).setEndTimeMillis(nowMillis + 5000));
+                  values.toBuilder()
+                      .setStartTimeMillis(nowMillis)
+                      .setEndTimeMillis(nowMillis + 5000));
       SampleRetention.planChanges(history.getSamplesList(), update);
       history = HistoryTransitions.applyUpdate(history, update.build());
     }
@@ -88,7 +97,9 @@ class SampleRetentionTest {
 
   private Optional<StoredSample> findSample(long timeMillis) {
     return history.getSamplesList().stream()
-        .filter(sample -> sample.getStartTimeMillis() <= timeMillis && timeMillis < sample.getEndTimeMillis())
+        .filter(
+            sample ->
+                sample.getStartTimeMillis() <= timeMillis && timeMillis < sample.getEndTimeMillis())
         .findFirst();
   }
 
@@ -111,7 +122,11 @@ class SampleRetentionTest {
           .setBackpressureRatio(0.1f);
     }
     for (int index = 0; index < 3; index++) {
-      sample.addHotKeysBuilder().setStage("stage").setKey("k".repeat(keyLength) + index).setRecordsPerSecond(9);
+      sample
+          .addHotKeysBuilder()
+          .setStage("stage")
+          .setKey("k".repeat(keyLength) + index)
+          .setRecordsPerSecond(9);
     }
     return sample.build();
   }

@@ -1,14 +1,16 @@
 package io.keyflow.coordinator.metadata;
 
-import io.keyflow.protocol.metadata.ClusterMetadata;
-import io.keyflow.protocol.level.FeatureLevels;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import io.keyflow.protocol.history.HistoryUpdate;
+import io.keyflow.protocol.history.StoredIncident;
+import io.keyflow.protocol.level.FeatureLevels;
+import io.keyflow.protocol.metadata.ClusterMetadata;
+import io.keyflow.protocol.metadata.MetadataCommand;
 import java.io.IOException;
 import java.util.List;
-import io.keyflow.protocol.metadata.MetadataCommand;
-import io.keyflow.protocol.history.StoredIncident;
 import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.assertThat;
+
 class HistoryTransitionsTest {
   private static final StoredIncident OPEN =
       StoredIncident.newBuilder().setId(1).setKind("OVERLOAD").setStartTimeMillis(5).build();
@@ -45,7 +47,8 @@ class HistoryTransitionsTest {
     applyUpdate(2, openRecovery);
 
     for (int id = 3; id <= 1000; id++) {
-      applyUpdate(id, ENDED.toBuilder().setId(id).setKind("RECOVERY").setCause("x".repeat(500)).build());
+      applyUpdate(
+          id, ENDED.toBuilder().setId(id).setKind("RECOVERY").setCause("x".repeat(500)).build());
     }
 
     List<StoredIncident> incidents = stateMachine.getHistory().getIncidentsList();
@@ -59,8 +62,10 @@ class HistoryTransitionsTest {
     MetadataCommand command =
         MetadataCommand.newBuilder()
             .setTerm(1)
-            .setRecordHistory(HistoryUpdate.newBuilder().setSequence(sequence).addIncidents(incident))
+            .setRecordHistory(
+                HistoryUpdate.newBuilder().setSequence(sequence).addIncidents(incident))
             .build();
-    stateMachine.applyCommand(1, LogEntries.encodeCommand(command, FeatureLevels.getHighestLevel()));
+    stateMachine.applyCommand(
+        1, LogEntries.encodeCommand(command, FeatureLevels.getHighestLevel()));
   }
 }

@@ -170,7 +170,8 @@ public final class CallScheduler<O> implements AsyncCalls {
       return false;
     }
     KeyCalls<O> oldest = callsByKey.values().iterator().next();
-    return !waitingKeys.isEmpty() || (!oldest.isHeld && oldest.getNextSequence() < oldest.endSequence);
+    return !waitingKeys.isEmpty()
+        || (!oldest.isHeld && oldest.getNextSequence() < oldest.endSequence);
   }
 
   /** Returns the keys that have a call or await one. */

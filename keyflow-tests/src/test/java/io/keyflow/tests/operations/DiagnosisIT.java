@@ -1,29 +1,31 @@
 package io.keyflow.tests.operations;
 
-import org.junit.jupiter.api.AfterAll;
-import org.junit.jupiter.api.BeforeAll;
-import org.junit.jupiter.api.io.CleanupMode;
-import java.util.Collections;
-import java.util.stream.Collectors;
-import java.nio.file.DirectoryStream;
-import java.nio.file.Files;
-import java.io.IOException;
-import tools.jackson.databind.JsonNode;
-import io.keyflow.cli.local.LocalCluster;
-import java.util.Map;
-import io.keyflow.cli.local.NodeRole;
-import java.nio.file.Path;
-import java.util.regex.Pattern;
-import java.util.Set;
-import java.util.stream.Stream;
-import org.junit.jupiter.api.Tag;
-import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.api.Test;
-import io.keyflow.tests.connectors.TopicEditor;
-import java.util.TreeSet;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
+
+import io.keyflow.cli.local.LocalCluster;
+import io.keyflow.cli.local.NodeRole;
+import io.keyflow.tests.connectors.TopicEditor;
+import java.io.IOException;
+import java.nio.file.DirectoryStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Collections;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.CleanupMode;
+import org.junit.jupiter.api.io.TempDir;
+import tools.jackson.databind.JsonNode;
+
 /** Uses the commands and metrics of docs/monitoring.md on real processes. */
 @Tag("long")
 class DiagnosisIT {
@@ -79,12 +81,14 @@ class DiagnosisIT {
     assertThat(cluster.runCommand("history").output())
         .contains("no data for", "'hot' in", "became the leader again")
         .containsPattern("OVERLOAD \\(\\d+ m?s\\): The lag reached \\d+ s. Stage 'second' is");
-    assertThat(cluster.runCommand("status").output()).containsPattern("stage:third .* stage:second");
+    assertThat(cluster.runCommand("status").output())
+        .containsPattern("stage:third .* stage:second");
   }
 
   @Test
   void refusesAHistoryRangeThatIsNoNumber() {
-    assertThatThrownBy(() -> cluster.getProcesses().getAdminClient().getJson("/v1/history?since_ms=1h"))
+    assertThatThrownBy(
+            () -> cluster.getProcesses().getAdminClient().getJson("/v1/history?since_ms=1h"))
         .hasMessageContaining("since_ms is '1h', expected milliseconds");
   }
 
@@ -95,7 +99,9 @@ class DiagnosisIT {
         .atMost(CounterCluster.TIMEOUT)
         .until(() -> fetchMetrics("coordinator-0").contains("keyflow_operator_"));
     Set<String> exported =
-        findNames("# TYPE (keyflow_\\w+?)(?:_max)? ", fetchMetrics("coordinator-0") + fetchMetrics("worker-0"));
+        findNames(
+            "# TYPE (keyflow_\\w+?)(?:_max)? ",
+            fetchMetrics("coordinator-0") + fetchMetrics("worker-0"));
     Set<String> declared = listDeclaredNames();
     Set<String> documented = listDocumentedNames();
 

@@ -1,13 +1,14 @@
 package io.keyflow.tests.operations;
 
-import io.keyflow.api.codec.Codecs;
 import io.keyflow.api.EventStream;
 import io.keyflow.api.Job;
 import io.keyflow.api.JobBuilder;
+import io.keyflow.api.codec.Codecs;
 import io.keyflow.api.function.KeyedFunction;
+import io.keyflow.api.state.ValueStateDescriptor;
 import java.util.List;
 import java.util.concurrent.locks.LockSupport;
-import io.keyflow.api.state.ValueStateDescriptor;
+
 /** Passes each event through three stages to a sink. An event says where it is slow. */
 public final class ThreeStageJob implements Job {
   /** {@code slowOperator} is the name of the source or of a stage. */

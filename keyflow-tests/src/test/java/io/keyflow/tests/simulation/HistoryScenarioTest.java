@@ -53,7 +53,8 @@ class HistoryScenarioTest extends SimulationScenario {
     runForSeconds(18);
 
     ClusterHistory history = getHistory();
-    assertThat(history.samples().subList(2, history.samples().size())).allMatch(sample -> sample.lagMs() < 2000);
+    assertThat(history.samples().subList(2, history.samples().size()))
+        .allMatch(sample -> sample.lagMs() < 2000);
     assertThat(getIncident(history, "OVERLOAD").cause()).contains(key);
   }
 

@@ -1,7 +1,5 @@
 package io.keyflow.worker.dataflow;
 
-import java.util.HashSet;
-import java.util.Set;
 import io.keyflow.protocol.control.HotKey;
 import io.keyflow.worker.task.keyed.KeySample;
 import io.keyflow.worker.task.keyed.KeyedTask;
@@ -9,9 +7,11 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.Deque;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 
 /**
  * Finds the busiest keys of a worker in its tasks' key samples. The lower a task's rate, the more
@@ -47,7 +47,8 @@ final class HotKeyEstimator {
     }
     previousNanos = nowNanos;
     for (HotKey.Builder hotKey : hotKeys) {
-      hotKey.setRecordFraction((float) (hotKey.getRecordsPerSecond() / Math.max(totalRate, Double.MIN_NORMAL)));
+      hotKey.setRecordFraction(
+          (float) (hotKey.getRecordsPerSecond() / Math.max(totalRate, Double.MIN_NORMAL)));
     }
     hotKeys.sort(Comparator.comparingDouble(HotKey.Builder::getRecordsPerSecond).reversed());
     List<HotKey> selected = new ArrayList<>();
@@ -109,7 +110,8 @@ final class HotKeyEstimator {
       double minSampleCount =
           Math.max(
               MIN_SAMPLE_COUNT,
-              Math.min(OBVIOUS_SAMPLE_FRACTION * sampleCount, 2 * meanCount + 5 * Math.sqrt(meanCount)));
+              Math.min(
+                  OBVIOUS_SAMPLE_FRACTION * sampleCount, 2 * meanCount + 5 * Math.sqrt(meanCount)));
       double minRecordCount = MIN_TASK_FRACTION * recordCount;
       estimates.forEach(
           (sample, estimate) -> {

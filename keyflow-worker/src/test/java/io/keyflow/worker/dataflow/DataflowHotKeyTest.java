@@ -1,12 +1,13 @@
 package io.keyflow.worker.dataflow;
 
-import java.util.SplittableRandom;
-import java.util.List;
-import java.util.Map;
-import org.junit.jupiter.api.Test;
 import static org.assertj.core.api.Assertions.assertThat;
+
 import io.keyflow.protocol.control.HotKey;
 import io.keyflow.worker.dataflow.CountingJob.Event;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import org.junit.jupiter.api.Test;
 
 class DataflowHotKeyTest {
   @Test
@@ -39,7 +40,9 @@ class DataflowHotKeyTest {
 
       List<HotKey> hotKeys = sampleAfterASecond(cluster);
 
-      assertThat(hotKeys).extracting(key -> Math.round(100 * key.getRecordFraction())).containsExactly(75, 25);
+      assertThat(hotKeys)
+          .extracting(key -> Math.round(100 * key.getRecordFraction()))
+          .containsExactly(75, 25);
       assertThat(hotKeys)
           .allMatch(key -> key.getTruncated() && key.getKey().equals(prefix.substring(0, 128)));
     }

@@ -171,7 +171,8 @@ final class KeyedEpoch<O> {
     TaskActivity.State state = TaskActivity.State.IDLE;
     if (isWaiting && isFull()) {
       state = TaskActivity.State.BACKPRESSURED;
-    } else if (isWaiting && (input.peekElement() instanceof RecordBatch || asyncCalls.isSaturated())) {
+    } else if (isWaiting
+        && (input.peekElement() instanceof RecordBatch || asyncCalls.isSaturated())) {
       state = TaskActivity.State.BUSY;
     }
     task.getActivity().setState(state, clock);
