@@ -31,13 +31,12 @@ final class FixedWindowFunction<T, A> extends WindowFunction<T, A> {
   /** How long an empty key remembers its last closed window, in case the clock steps back. */
   private static final long MAX_CLOCK_STEP_MILLIS = 1000;
 
-  /** In processing time, the end of the key's last closed window. No later event precedes it. */
-  private static final ValueStateDescriptor<Long> CLOSED_END =
-      new ValueStateDescriptor<>("closed-window-end", Codecs.LONG);
-
   private final WindowGrid grid;
   private final MapStateDescriptor<Long, A> aggregatesByStart;
   private final @Nullable Panes<T, A> panes;
+
+  /** In processing time, the end of the key's last closed window. No later event precedes it. */
+  private final ValueStateDescriptor<Long> lastClosedEnd;
 
   FixedWindowFunction(Windows windows, Aggregation<T, A> aggregation) {
     super(windows, aggregation);
@@ -48,6 +47,7 @@ final class FixedWindowFunction<T, A> extends WindowFunction<T, A> {
             Codecs.LONG,
             aggregation.codec());
     panes = aggregation.merger() == null ? null : new Panes<>(this, grid);
+    lastClosedEnd = new ValueStateDescriptor<>("closed-end-" + grid.describeBounds(), Codecs.LONG);
   }
 
   @Override
@@ -57,7 +57,7 @@ final class FixedWindowFunction<T, A> extends WindowFunction<T, A> {
       states.addAll(panes.getStates());
     }
     if (!requiresEventTime()) {
-      states.add(CLOSED_END);
+      states.add(lastClosedEnd);
     }
     return states;
   }
@@ -70,7 +70,7 @@ final class FixedWindowFunction<T, A> extends WindowFunction<T, A> {
   @Override
   public void processEvent(T event, KeyedContext<WindowResult<A>> context) {
     if (!requiresEventTime()) {
-      long closedEnd = context.get(CLOSED_END).getOrDefault(Long.MIN_VALUE);
+      long closedEnd = context.get(lastClosedEnd).getOrDefault(Long.MIN_VALUE);
       addEvent(event, Math.max(context.getProcessingTime(), closedEnd), context);
     } else if (Timestamps.checkRange(context)) {
       addEvent(event, context.getTimestamp(), context);
@@ -101,7 +101,7 @@ final class FixedWindowFunction<T, A> extends WindowFunction<T, A> {
     }
     removeWindow(start - retentionMillis, aggregates);
     if (!requiresEventTime()) {
-      ValueState<Long> closedEnd = context.get(CLOSED_END);
+      ValueState<Long> closedEnd = context.get(lastClosedEnd);
       if (closedEnd.getOrDefault(time) <= time - MAX_CLOCK_STEP_MILLIS) {
         closedEnd.clear();
       }
@@ -168,7 +168,7 @@ final class FixedWindowFunction<T, A> extends WindowFunction<T, A> {
       Panes.Window<A> window, @Nullable A wholeAggregate, KeyedContext<?> context) {
     long end = window.start() + grid.sizeMillis();
     if (!requiresEventTime()) {
-      context.get(CLOSED_END).set(end);
+      context.get(lastClosedEnd).set(end);
       if (window.isLast()) {
         context.registerTimer(domain, end + MAX_CLOCK_STEP_MILLIS);
       }

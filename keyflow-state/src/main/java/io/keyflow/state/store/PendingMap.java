@@ -8,6 +8,7 @@ import io.keyflow.state.table.EntryChange;
 import io.keyflow.state.table.EntryKey;
 import io.keyflow.state.table.KeyGroup;
 import io.keyflow.state.table.MapField;
+import io.keyflow.state.table.SortedScan;
 import io.keyflow.state.table.StoredRange;
 import io.keyflow.state.table.TableSchema;
 import java.nio.ByteBuffer;
@@ -40,13 +41,14 @@ final class PendingMap {
   private final MapField field;
   private final EntryKey rootKey;
   private final EntryChange change;
+  private final SortedScan scan;
 
   /** Kept outside {@link #laterWrites}, because most transactions write one entry. */
   private @Nullable Write firstWrite;
 
   private @Nullable Map<ByteBuffer, Write> laterWrites;
 
-  /** Null until the transaction reads a range. */
+  /** Null until the transaction reads a range after a write. */
   private @Nullable SortedWrites sortedWrites;
 
   private byte @Nullable [] lastMapKey;
@@ -60,6 +62,7 @@ final class PendingMap {
     this.field = field;
     this.rootKey = rootKey;
     change = new EntryChange(schema);
+    scan = new SortedScan(schema, () -> {});
   }
 
   void reset() {
@@ -138,11 +141,15 @@ final class PendingMap {
 
   /** Like {@link #copyResult}, for a range of a sorted map. */
   void copyRange(long rootEntry, StoredRange range, EntryCopier copier, ByteWriter output) {
-    if (sortedWrites == null) {
-      sortedWrites = new SortedWrites(schema, field, rootKey);
-      if (firstWrite != null) {
-        sortedWrites.putWrite(firstWrite.mapKey, firstWrite.element);
+    if (firstWrite == null) {
+      if (!isCleared && rootEntry != Memory.NULL) {
+        copyStoredRange(rootEntry, range, copier, output);
       }
+      return;
+    }
+    if (sortedWrites == null) {
+      sortedWrites = new SortedWrites(schema, field, rootKey, scan);
+      sortedWrites.putWrite(firstWrite.mapKey, firstWrite.element);
       if (laterWrites != null) {
         for (Write write : laterWrites.values()) {
           sortedWrites.putWrite(write.mapKey, write.element);
@@ -164,6 +171,14 @@ final class PendingMap {
     }
     if (laterWrites != null) {
       laterWrites.values().forEach(write -> applyWrite(group, write, tracker));
+    }
+  }
+
+  private void copyStoredRange(long rootEntry, StoredRange range, EntryCopier copier, ByteWriter output) {
+    for (SortedScan.Run run : scan.findRuns(field, rootEntry, range)) {
+      for (int index = 0; index < run.size(); index++) {
+        copier.copyMapEntry(scan.getEntry(run, index), rootKey, output);
+      }
     }
   }
 

@@ -36,11 +36,11 @@ final class SortedWrites {
   private int remainingCount;
   private byte @Nullable [] firstKey;
 
-  SortedWrites(TableSchema schema, MapField field, EntryKey rootKey) {
+  SortedWrites(TableSchema schema, MapField field, EntryKey rootKey, SortedScan scan) {
     this.schema = schema;
     this.field = field;
     this.rootKey = rootKey;
-    scan = new SortedScan(schema, () -> {});
+    this.scan = scan;
   }
 
   /** Records one element, or {@link PendingMap#REMOVED}. */

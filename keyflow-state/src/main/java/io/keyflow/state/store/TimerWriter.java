@@ -22,6 +22,9 @@ final class TimerWriter {
   private static final int BATCH_SIZE = Prefetcher.BATCH_SIZE;
   private static final int MAX_POOLED_WRITES = 8 * BATCH_SIZE;
 
+  /** A timer that registers its successor has two writes, of which the first is in the cache. */
+  private static final int MIN_PREFETCHED_WRITES = 3;
+
   private static final class Write {
     final EntryKey key;
     KeyGroup group;
@@ -85,7 +88,7 @@ final class TimerWriter {
   void applyWrites() {
     for (int start = 0; start < committedCount; start += BATCH_SIZE) {
       int end = Math.min(committedCount, start + BATCH_SIZE);
-      if (end - start > 1) {
+      if (end - start >= MIN_PREFETCHED_WRITES) {
         prefetchWrites(start, end);
       }
       for (int index = start; index < end; index++) {

@@ -92,15 +92,34 @@ public final class Prefetcher {
     loadAddresses(addresses, count * TimerHeap.PREDICTED_ACCESS_COUNT, 0);
   }
 
-  /** Loads the earliest timer, which must exist, of up to {@link #BATCH_SIZE} key groups. */
-  public void prefetchFirstTimers(KeyGroup[] timerGroups, int count, int domain) {
+  /**
+   * Loads the first timer of up to {@link #BATCH_SIZE} key groups, which are in the order of
+   * those timers, and the timers that are simultaneous with the very first. Returns the number of
+   * key groups whose timers fit {@code timerEntries}.
+   *
+   * @param endIndexes receives the end of each key group's part of {@code timerEntries}
+   */
+  public int prefetchFirstTimers(
+      KeyGroup[] timerGroups, int count, int domain, long[] timerEntries, int[] endIndexes) {
     for (int i = 0; i < count; i++) {
       loadedSum += timerGroups[i].getTimerCount(domain);
     }
     for (int i = 0; i < count; i++) {
-      addresses[i] = timerGroups[i].getFirstTimerEntry(domain);
+      loadedSum += timerGroups[i].getFirstTimerEntry(domain);
     }
-    loadLines(addresses, count, 2);
+    int groupCount = 0;
+    int timerCount = 0;
+    while (groupCount < count && timerCount < timerEntries.length / 2) {
+      TimerHeap heap = timerGroups[groupCount].getTimerHeap(domain);
+      if (heap.getFirstTimestamp() == timerGroups[0].getFirstTimerTimestamp(domain)) {
+        timerCount = heap.copyFirstEntries(0, timerEntries, timerCount);
+      } else {
+        timerEntries[timerCount++] = heap.getFirstEntry(); // The others may be far from due.
+      }
+      endIndexes[groupCount++] = timerCount;
+    }
+    loadLines(timerEntries, timerCount, 2);
+    return groupCount;
   }
 
   /** Loads the heap objects of the key groups from {@code startIndex} to {@code endIndex}. */

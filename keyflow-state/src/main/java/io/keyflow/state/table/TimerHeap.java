@@ -74,6 +74,22 @@ final class TimerHeap {
     return firstTimestamp;
   }
 
+  /**
+   * Appends the entries with the earliest timestamp in the subtree of node {@code index} to the
+   * {@code count} that {@code entries} has, as far as they fit. Returns the new count.
+   */
+  int copyFirstEntries(int index, long[] entries, int count) {
+    if (index >= size || count == entries.length || getTimestamp(index) != getFirstTimestamp()) {
+      return count;
+    }
+    entries[count] = getEntry(index);
+    int newCount = count + 1;
+    for (int child = index * ARITY + 1; child <= index * ARITY + ARITY && child < size; child++) {
+      newCount = copyFirstEntries(child, entries, newCount);
+    }
+    return newCount;
+  }
+
   void addEntry(long timestamp, long entry) {
     if (size == capacity) {
       resizeNodes(Math.max(MIN_CAPACITY, capacity * 2));
