@@ -595,6 +595,11 @@ public final class StageOperator<O> implements KeyedOperator {
     Throwable failure =
         caller.fireTimer(domain, timestamp, Math.max(jobTimeMillis, store.getSourceTime()));
     isInTimer = false;
+    if (caller
+        .getContext()
+        .finishTimerCall(failure != null && !FunctionCaller.needsReplacementAfter(failure))) {
+      return true; // The timer remains, and fires next.
+    }
     if (failure != null) {
       if (requestMissingState()) {
         return false;

@@ -1,7 +1,10 @@
 package io.keyflow.api.builtin;
 
+import static java.util.Objects.requireNonNull;
+
 import io.keyflow.api.codec.Codecs;
 import io.keyflow.api.function.KeyedContext;
+import io.keyflow.api.graph.StageContext;
 import io.keyflow.api.graph.TimerChain;
 import io.keyflow.api.state.MapState;
 import io.keyflow.api.state.MapStateDescriptor;
@@ -30,6 +33,8 @@ import org.jspecify.annotations.Nullable;
 final class FixedWindowFunction<T, A> extends WindowFunction<T, A> {
   /** How long an empty key remembers its last closed window, in case the clock steps back. */
   private static final long MAX_CLOCK_STEP_MILLIS = 1000;
+
+  private static final int MAX_WINDOWS_PER_CALL = 16;
 
   private final WindowGrid grid;
   private final MapStateDescriptor<Long, A> aggregatesByStart;
@@ -83,28 +88,22 @@ final class FixedWindowFunction<T, A> extends WindowFunction<T, A> {
       return; // A job with other windows has left this timer.
     }
     Panes.Window<A> closing = panes == null ? null : panes.takeWindow(time, context);
-    if (TimerChain.isMarker(time)) {
-      if (closing != null) {
-        closeRejectedWindow(closing, context);
-      }
-      return;
+    if (!TimerChain.isMarker(time)) {
+      fireTimer(time, closing, context);
+    } else if (closing != null) {
+      closeRejectedWindow(closing, context);
     }
-    long end = getWindowEnd(time);
-    long start = end - grid.sizeMillis();
-    MapState<Long, A> aggregates = context.get(aggregatesByStart);
-    A aggregate = aggregates.isEmpty() ? null : aggregates.get(start);
+    // A marker must not fail for a later window, because it is not replaced.
+    int maxCount = TimerChain.isMarker(time) ? 1 : MAX_WINDOWS_PER_CALL;
+    for (int count = 1;
+        closing != null && count < maxCount && mayFireNow(closing.nextTimer(), context);
+        count++) {
+      long nextTimer = closing.nextTimer();
+      closing = requireNonNull(panes).takeWindow(nextTimer, context);
+      fireTimer(nextTimer, closing, context);
+    }
     if (closing != null) {
-      aggregate = closeWindow(closing, aggregate, context);
-    }
-    if (aggregate != null) {
-      emitResult(context, start, end, aggregate);
-    }
-    removeWindow(start - retentionMillis, aggregates);
-    if (!requiresEventTime()) {
-      ValueState<Long> closedEnd = context.get(lastClosedEnd);
-      if (closedEnd.getOrDefault(time) <= time - MAX_CLOCK_STEP_MILLIS) {
-        closedEnd.clear();
-      }
+      Timestamps.registerTimer(context, domain, closing.nextTimer());
     }
   }
 
@@ -123,6 +122,38 @@ final class FixedWindowFunction<T, A> extends WindowFunction<T, A> {
         (start, aggregate) ->
             results.add(new WindowResult<>(key, start, start + grid.sizeMillis(), aggregate)));
     return results;
+  }
+
+  /**
+   * Returns whether a call can continue with the next window, as in a backlog. It must not pass the
+   * timers of whole windows.
+   */
+  private boolean mayFireNow(long timer, KeyedContext<?> context) {
+    return timer != Timestamps.NEVER
+        && timer <= getWatermark(context)
+        && context.get(aggregatesByStart).isEmpty()
+        && ((StageContext<?>) context).mayCombineTimers();
+  }
+
+  private void fireTimer(
+      long time, Panes.@Nullable Window<A> closing, KeyedContext<WindowResult<A>> context) {
+    long end = getWindowEnd(time);
+    long start = end - grid.sizeMillis();
+    MapState<Long, A> aggregates = context.get(aggregatesByStart);
+    A aggregate = aggregates.isEmpty() ? null : aggregates.get(start);
+    if (closing != null) {
+      aggregate = closeWindow(closing, aggregate, context);
+    }
+    if (aggregate != null) {
+      emitResult(context, start, end, aggregate);
+    }
+    removeWindow(start - retentionMillis, aggregates);
+    if (!requiresEventTime()) {
+      ValueState<Long> closedEnd = context.get(lastClosedEnd);
+      if (closedEnd.getOrDefault(time) <= time - MAX_CLOCK_STEP_MILLIS) {
+        closedEnd.clear();
+      }
+    }
   }
 
   private void addEvent(T event, long time, KeyedContext<WindowResult<A>> context) {
@@ -169,7 +200,7 @@ final class FixedWindowFunction<T, A> extends WindowFunction<T, A> {
     long end = window.start() + grid.sizeMillis();
     if (!requiresEventTime()) {
       context.get(lastClosedEnd).set(end);
-      if (window.isLast()) {
+      if (window.nextTimer() == Timestamps.NEVER) {
         context.registerTimer(domain, end + MAX_CLOCK_STEP_MILLIS);
       }
     }

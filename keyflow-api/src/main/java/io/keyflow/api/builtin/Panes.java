@@ -36,9 +36,9 @@ final class Panes<T, A> {
    * A window that closes.
    *
    * @param aggregates those of its panes, in time order
-   * @param isLast whether the key has no further open window
+   * @param nextTimer closes the key's next open window; {@link Timestamps#NEVER} if it has none
    */
-  record Window<A>(long start, List<A> aggregates, boolean isLast) {}
+  record Window<A>(long start, List<A> aggregates, long nextTimer) {}
 
   private final WindowFunction<T, A> function;
   private final Aggregation<T, A> aggregation;
@@ -94,8 +94,9 @@ final class Panes<T, A> {
   }
 
   /**
-   * If {@code time} is the key's timer or its marker, returns the window that it closes, removes
-   * the panes of no later window and registers the next timer. Otherwise returns null.
+   * If {@code time} is the key's timer or its marker, returns the window that it closes, and
+   * removes the panes of no later window. The caller registers the next timer. Otherwise returns
+   * null.
    */
   @Nullable Window<A> takeWindow(long time, KeyedContext<?> context) {
     ValueState<LatestPane<A>> state = context.get(latestPane);
@@ -128,12 +129,11 @@ final class Panes<T, A> {
     }
     if (latest.start() < followingStart) {
       state.clear();
-      return new Window<>(start, aggregates, true);
+      return new Window<>(start, aggregates, Timestamps.NEVER);
     }
     long nextStart = Math.max(followingStart, grid.getFirstStart(firstKeptStart));
     state.set(new LatestPane<>(nextStart, latest.start(), latest.aggregate()));
-    context.registerTimer(function.domain, getCloseTime(nextStart));
-    return new Window<>(start, aggregates, false);
+    return new Window<>(start, aggregates, getCloseTime(nextStart));
   }
 
   /** Passes the start and the aggregate of each open window to {@code visitor}, oldest first. */

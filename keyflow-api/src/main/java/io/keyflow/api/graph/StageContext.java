@@ -18,6 +18,14 @@ public interface StageContext<O> extends KeyedContext<O> {
   }
 
   /**
+   * Returns whether a timer's call may also do the work of the key's next due timers. If it then
+   * fails, it is repeated, and this returns false. So only the timer that fails by itself is held.
+   */
+  default boolean mayCombineTimers() {
+    return false;
+  }
+
+  /**
    * Returns whether the current event derives from an operator's resubmission, and so is never
    * dropped.
    */

@@ -37,6 +37,7 @@ import org.jspecify.annotations.Nullable;
  * <p>Thread ownership: the keyed task.
  */
 public final class FunctionContext<O> implements StageContext<O> {
+  private final boolean retriesFailures;
   private final StateSlots slots;
   private final List<String> inputNames;
   private final List<byte[]> inputSchemas;
@@ -50,6 +51,8 @@ public final class FunctionContext<O> implements StageContext<O> {
   private long watermark = Long.MIN_VALUE;
   private long processingTime;
   private boolean hasOutput;
+  private boolean hasCombinedTimers;
+  private boolean isRepetition;
   private final Set<String> consumedTags;
   private long inputEndMillis = EventTime.FINAL_WATERMARK;
 
@@ -66,6 +69,7 @@ public final class FunctionContext<O> implements StageContext<O> {
       CurrentEvent event,
       RecordMetadata metadata) {
     this.consumedTags = SideOutput.listConsumedTags(stage.outputs());
+    this.retriesFailures = !stage.failurePolicy().rejectsAfter(1);
     this.slots = slots;
     this.inputNames = inputs.getInputNames();
     this.inputSchemas = inputs.encodeSchemas();
@@ -147,6 +151,19 @@ public final class FunctionContext<O> implements StageContext<O> {
   public @Nullable String findSourceName() {
     RecordOrigin origin = output.findOrigin(metadata.getSplit());
     return origin == null ? null : origin.source();
+  }
+
+  @Override
+  public boolean mayCombineTimers() {
+    hasCombinedTimers = retriesFailures && !isRepetition && !transaction.isKeyHeld();
+    return hasCombinedTimers;
+  }
+
+  /** Ends a timer's call. Returns whether it must be repeated without combining timers. */
+  public boolean finishTimerCall(boolean hasThrown) {
+    isRepetition = hasThrown && hasCombinedTimers;
+    hasCombinedTimers = false;
+    return isRepetition;
   }
 
   @Override

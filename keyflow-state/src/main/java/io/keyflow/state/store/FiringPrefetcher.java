@@ -8,7 +8,8 @@ import io.keyflow.state.table.TableSchema;
 
 /**
  * Loads the timers that fire next, and their keys: the first timer of each of the key groups with
- * the earliest timers, and all that share the earliest timestamp, as those of windows do. It changes nothing.
+ * the earliest timers, and all that share the earliest timestamp, as those of windows do. It
+ * changes nothing.
  *
  * <p>Thread ownership: the store's writer.
  */

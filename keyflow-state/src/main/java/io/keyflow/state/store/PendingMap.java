@@ -174,7 +174,8 @@ final class PendingMap {
     }
   }
 
-  private void copyStoredRange(long rootEntry, StoredRange range, EntryCopier copier, ByteWriter output) {
+  private void copyStoredRange(
+      long rootEntry, StoredRange range, EntryCopier copier, ByteWriter output) {
     for (SortedScan.Run run : scan.findRuns(field, rootEntry, range)) {
       for (int index = 0; index < run.size(); index++) {
         copier.copyMapEntry(scan.getEntry(run, index), rootKey, output);

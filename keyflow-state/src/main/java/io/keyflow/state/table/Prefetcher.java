@@ -93,9 +93,9 @@ public final class Prefetcher {
   }
 
   /**
-   * Loads the first timer of up to {@link #BATCH_SIZE} key groups, which are in the order of
-   * those timers, and the timers that are simultaneous with the very first. Returns the number of
-   * key groups whose timers fit {@code timerEntries}.
+   * Loads the first timer of up to {@link #BATCH_SIZE} key groups, which are in the order of those
+   * timers, and the timers that are simultaneous with the very first. Returns the number of key
+   * groups whose timers fit {@code timerEntries}.
    *
    * @param endIndexes receives the end of each key group's part of {@code timerEntries}
    */

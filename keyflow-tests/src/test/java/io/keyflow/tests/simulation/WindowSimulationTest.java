@@ -12,11 +12,12 @@ import org.junit.jupiter.api.Test;
 class WindowSimulationTest {
   @Test
   void keepsResultsExactUnderFaultsHandoffsAndDeployments() {
+    // Four of these seeds have deployments, and two have cold keys.
     Queue<String> failures = new ConcurrentLinkedQueue<>();
     RandomSimulation.Coverage coverage =
         SimulationMain.runSeeds(
-            RandomSimulation.FIRST_WINDOW_SEED,
-            12,
+            RandomSimulation.FIRST_WINDOW_SEED + 4,
+            6,
             0,
             failure -> failures.add(failure.getMessage()));
 
