@@ -115,14 +115,9 @@ class DeploymentLeakIT {
 
   /** Counts the live instances of {@link #JOB_CLASSES}, the jobs' threads and the open jars. */
   private static Map<String, Long> measureUsage(LocalNode node) throws Exception {
-    Map<String, Long> usage = new TreeMap<>();
-    for (String line : runJcmd(node, "GC.class_histogram").lines().toList()) {
-      String[] columns = line.strip().split("\\s+", -1);
-      if (columns.length >= 4 && JOB_CLASSES.contains(columns[3])) {
-        usage.put(columns[3], Long.parseLong(columns[1]));
-      }
-    }
-    usage.put("threads", JOB_THREAD.matcher(runJcmd(node, "Thread.print")).results().count());
+    Map<String, Long> usage = NodeJvm.countInstances(node);
+    usage.keySet().retainAll(JOB_CLASSES);
+    usage.put("threads", JOB_THREAD.matcher(NodeJvm.runJcmd(node, "Thread.print")).results().count());
     try (Stream<Path> descriptors = Files.list(Path.of("/proc/%d/fd".formatted(node.pid())))) {
       usage.put("open jars", descriptors.filter(descriptor -> isJobJar(descriptor, node)).count());
     }
@@ -136,12 +131,5 @@ class DeploymentLeakIT {
     } catch (IOException _) {
       return false; // It was closed meanwhile.
     }
-  }
-
-  private static String runJcmd(LocalNode node, String command) throws Exception {
-    Path jcmd = Path.of(System.getProperty("java.home"), "bin", "jcmd");
-    return KeyflowProgram.runProcess(
-            new ProcessBuilder(jcmd.toString(), Long.toString(node.pid()), command))
-        .assertSuccess();
   }
 }
