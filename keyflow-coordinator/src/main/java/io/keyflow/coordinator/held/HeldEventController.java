@@ -126,7 +126,7 @@ public final class HeldEventController implements LeaderComponent {
                 WaitReason.Code.HELD_EVENTS_FULL,
                 member.getName(),
                 ("Input is paused, because a task has reached worker.held-events-size or its limit of threads that do"
-                        + " not return. The worker holds %d bytes and has %d such threads. Fix the job or run"
+                        + " not return. The worker holds %d bytes and has %d such threads. Input resumes as asynchronous calls complete. For failed events, fix the job or run"
                         + " `keyflow rejected set-aside --kind held`. Only a restart of the worker ends those threads.")
                     .formatted(held.getSizeBytes(), held.getAbandonedThreadCount())));
       } else if (held.getAbandonedThreadCount() > 0) {

@@ -396,6 +396,7 @@ public final class Membership implements LeaderComponent {
               case KIND_RESUBMISSION_UNREADABLE -> WaitReason.Code.STORE_UNAVAILABLE;
               case KIND_SLOW_VIEW -> WaitReason.Code.SLOW_VIEW;
               case KIND_INDEX_FAILING -> WaitReason.Code.INDEX_FAILING;
+              case KIND_CALLS_DELAYED -> WaitReason.Code.CALLS_DELAYED;
               case KIND_OUTPUT_BUFFER_FULL -> WaitReason.Code.OUTPUT_BUFFER_FULL;
               case KIND_DISK_FILLING -> WaitReason.Code.DISK_FILLING;
               case KIND_DISK_FAILING -> WaitReason.Code.DISK_FAILING;

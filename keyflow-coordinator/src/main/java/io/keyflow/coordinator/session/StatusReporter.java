@@ -55,6 +55,7 @@ final class StatusReporter {
           WaitReason.Code.COORDINATOR_CHANGE,
           WaitReason.Code.SLOW_VIEW,
           WaitReason.Code.INDEX_FAILING,
+          WaitReason.Code.CALLS_DELAYED,
           WaitReason.Code.CERTIFICATE_EXPIRING,
           WaitReason.Code.CREDENTIALS_INVALID,
           WaitReason.Code.UNHEALTHY_WORKER,

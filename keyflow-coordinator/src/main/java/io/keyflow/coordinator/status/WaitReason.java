@@ -50,6 +50,8 @@ public record WaitReason(Code code, @Nullable String worker, String message) {
     LEASE_EXPIRY,
     SLOW_VIEW,
     INDEX_FAILING,
+    /** Events of a {@code mapAsync} stage have awaited their calls for seconds. */
+    CALLS_DELAYED,
     CERTIFICATE_EXPIRING,
     CREDENTIALS_INVALID,
     UNHEALTHY_WORKER,

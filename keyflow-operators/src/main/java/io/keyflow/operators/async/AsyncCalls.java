@@ -45,14 +45,8 @@ public interface AsyncCalls {
   /** Returns whether an event that {@link #markPendingEvents} has marked is still pending. */
   boolean hasMarkedEvents();
 
-  /** Returns the used part of the capacity. */
-  int getCallCount();
-
   /** Returns the number of calls that await their completion. */
   int getRunningCallCount();
-
-  /** Returns the number of keys with an event that awaits free capacity. */
-  int getWaitingKeyCount();
 
   /** Returns whether events wait for the capacity, or for the earlier calls of their key. */
   boolean isSaturated();

@@ -1,5 +1,7 @@
 package io.keyflow.operators.async;
 
+import java.util.Optional;
+import java.util.stream.Stream;
 import static java.util.Comparator.comparingLong;
 import static java.util.Objects.requireNonNull;
 
@@ -41,6 +43,14 @@ public final class CallScheduler<O> implements AsyncCalls {
 
   /** An attempt that has the {@code stage} of its result, or else a {@code failure}. */
   public record Start<O>(@Nullable CompletionStage<O> stage, @Nullable Throwable failure) {}
+
+  /**
+   * The key of the oldest pending event, and what may delay it.
+   *
+   * @param failure that of the latest attempt, or null if that has succeeded
+   */
+  public record Backlog(
+      GroupedKey key, long arrivalJobMillis, boolean isAtCapacity, @Nullable Throwable failure) {}
 
   /** Invokes the job's function. */
   @FunctionalInterface
@@ -88,6 +98,7 @@ public final class CallScheduler<O> implements AsyncCalls {
 
   private int markedKeyCount;
   private @Nullable AsyncCall<O> startingCall;
+  private @Nullable Throwable recentFailure;
 
   /** {@code firstCallListener} gets each key whose first call has finished. */
   public CallScheduler(
@@ -149,18 +160,24 @@ public final class CallScheduler<O> implements AsyncCalls {
   }
 
   @Override
-  public int getCallCount() {
-    return callCount;
-  }
-
-  @Override
   public int getRunningCallCount() {
     return runningCallCount;
   }
 
-  @Override
-  public int getWaitingKeyCount() {
-    return waitingKeys.size() + waitingHeldKeys.size();
+  /** Describes the oldest pending event, in time proportional to the capacity. */
+  public Optional<Backlog> findBacklog() {
+    return Stream.concat(
+            Stream.ofNullable(waitingKeys.isEmpty() ? null : waitingKeys.first()),
+            callsByDeadline.stream().map(call -> call.keyCalls))
+        .filter(keyCalls -> !keyCalls.isHeld)
+        .min(comparingLong(keyCalls -> keyCalls.firstArrival.jobMillis()))
+        .map(
+            oldest ->
+                new Backlog(
+                    oldest.key,
+                    oldest.firstArrival.jobMillis(),
+                    callCount >= capacity,
+                    recentFailure));
   }
 
   /** A key with a lasting backlog is never removed, so it becomes the first of the map. */
@@ -403,12 +420,14 @@ public final class CallScheduler<O> implements AsyncCalls {
           new NullPointerException(
               "The call completed with null. To emit nothing, complete it with a value that a later filter removes"));
     } else {
+      recentFailure = null;
       finishCall(call, completion.result(), null);
     }
   }
 
   /** Repeating a function that blocks or exhausts the heap would stall the task's other keys. */
   private void failAttempt(AsyncCall<O> call, Throwable failure, long nowNanos) {
+    recentFailure = failure;
     if (call.keyCalls.isHeld
         || call.attemptCount > options.getMaxRetryCount()
         || FunctionCaller.needsReplacementAfter(failure)) {

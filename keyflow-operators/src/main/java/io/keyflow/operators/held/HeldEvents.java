@@ -27,9 +27,11 @@ public interface HeldEvents {
    * @param example names one held key and its cause; empty if there is none
    * @param returnedItemIds the latest items whose abandoned calls have returned, wherever their
    *     keys are now
+   * @param countedBytes see {@link #getCountedBytes}
+   * @param callDelay says why asynchronous calls are far behind; empty if they are not
    */
-  record Summary(int keyCount, long sizeBytes, String example, List<String> returnedItemIds) {
-    public static final Summary NONE = new Summary(0, 0, "", List.of());
+  record Summary(int keyCount, long sizeBytes, String example, List<String> returnedItemIds, long countedBytes, String callDelay) {
+    public static final Summary NONE = new Summary(0, 0, "", List.of(), 0, "");
   }
 
   /** The result is valid until the operator's next rollback or change of key groups. */
@@ -85,6 +87,9 @@ public interface HeldEvents {
   void scheduleAbandonedItem(String id);
 
   long getSizeBytes();
+
+  /** Returns the size that counts towards the limit: also the heap of keys that await calls. */
+  long getCountedBytes();
 
   Summary getSummary();
 

@@ -345,21 +345,25 @@ public final class HeldKeys<O> implements HeldEvents {
   }
 
   @Override
+  public long getCountedBytes() {
+    return getSizeBytes() + pending.countKeyBytes();
+  }
+
+  @Override
   public Summary getSummary() {
     long sizeBytes = getSizeBytes();
     int failedKeyCount = storage.getKeyCount() - storage.getDeferredKeyCount();
     Map.Entry<String, GroupedKey> first = keysByFailedItemId.firstEntry();
-    return first == null
-        ? new Summary(failedKeyCount, sizeBytes, "", returnedItemIds)
-        : new Summary(
-            failedKeyCount,
-            sizeBytes,
-            "key '%.200s' of stage '%s': %s"
+    String example =
+        first == null
+            ? ""
+            : "key '%.200s' of stage '%s': %s"
                 .formatted(
                     first.getValue().text(),
                     stage.name(),
-                    storage.readHeader(first.getValue()).cause),
-            returnedItemIds);
+                    storage.readHeader(first.getValue()).cause);
+    return new Summary(
+        failedKeyCount, sizeBytes, example, returnedItemIds, getCountedBytes(), pending.describeDelay());
   }
 
   @Override

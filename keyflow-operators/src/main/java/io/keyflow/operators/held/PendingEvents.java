@@ -1,5 +1,6 @@
 package io.keyflow.operators.held;
 
+import static java.util.concurrent.TimeUnit.SECONDS;
 import static java.util.Objects.requireNonNull;
 
 import io.keyflow.api.AsyncOptions;
@@ -22,6 +23,11 @@ import org.jspecify.annotations.Nullable;
  * <p>Thread ownership: the keyed task.
  */
 final class PendingEvents<O> {
+  /** A key takes about 400 bytes of the heap, and an event about 250 in the store. */
+  private static final int COUNTED_BYTES_PER_KEY = 1024;
+
+  private static final int MIN_REPORTED_DELAY_SECONDS = 5;
+
   private final StageNode<O> stage;
   private final @Nullable AsyncMapping<?, O> mapping;
   private final StageOperator<O> operator;
@@ -54,6 +60,35 @@ final class PendingEvents<O> {
 
   CallScheduler<O> getCalls() {
     return calls;
+  }
+
+  /** Returns what the keys count towards {@code worker.held-events-size}, beside their entries. */
+  long countKeyBytes() {
+    return isStageAsync() ? (long) COUNTED_BYTES_PER_KEY * storage.getKeyCount() : 0;
+  }
+
+  /** Returns why events have been pending for long, or empty text if none has. */
+  String describeDelay() {
+    long maxArrivalMillis = operator.getJobTimeMillis() - SECONDS.toMillis(MIN_REPORTED_DELAY_SECONDS);
+    return calls
+        .findBacklog()
+        .filter(backlog -> backlog.arrivalJobMillis() <= maxArrivalMillis)
+        .map(
+            backlog ->
+                "Events of stage '%s' have awaited their calls for over %d s, and later stages wait for them. %s"
+                    .formatted(stage.name(), MIN_REPORTED_DELAY_SECONDS, describeCause(backlog)))
+        .orElse("");
+  }
+
+  private String describeCause(CallScheduler.Backlog backlog) {
+    if (backlog.failure() != null) {
+      return "The latest call has failed: " + HeldKey.describeFailure(backlog.failure());
+    }
+    return backlog.isAtCapacity()
+        ? "The capacity of %d calls per worker is in use. Raise it, add workers or speed up the service."
+            .formatted(requireNonNull(mapping).options().getCapacity())
+        : "The oldest has the key '%.200s', whose calls are slow or too few for its events."
+            .formatted(backlog.key().text());
   }
 
   /** Stores an event that has arrived. {@code header} is that of its key, and may be a new one. */

@@ -43,6 +43,23 @@ class AsyncCallScenarioTest extends SimulationScenario {
     assertThat(driver.getStatus().heldKeyCount()).isZero();
   }
 
+  /** The checkers verify meanwhile that no timer and no expiry overtakes a pending event. */
+  @Test
+  void namesTheCapacityWhileTheServiceIsTooSlowForTheInput() {
+    startCallingCluster(Map.of());
+    service.setMaxDelay(Duration.ofMillis(590));
+    cluster.getProducer().raiseRate();
+    runForSeconds(2);
+    cluster.getProducer().setProducing(false);
+
+    assertThat(waitForReason(WaitReason.Code.CALLS_DELAYED).message())
+        .contains("The capacity of 12 calls per worker is in use");
+    service.setMaxDelay(Duration.ofMillis(20));
+    driver.verifyFinalState();
+    assertThat(driver.getStatus().waitReasons()).isEmpty();
+    assertNoRollback();
+  }
+
   @Test
   void holdsOnlyTheKeyWhoseFunctionBlocks() {
     startCallingCluster(Map.of("worker.function-timeout", "2s"));

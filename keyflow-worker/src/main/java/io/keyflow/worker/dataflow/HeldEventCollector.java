@@ -51,7 +51,7 @@ final class HeldEventCollector {
           .setSizeBytes(sum.getSizeBytes() + summary.sizeBytes())
           .setExample(sum.getExample().isEmpty() ? summary.example() : sum.getExample())
           .addAllReturnedEventIds(summary.returnedItemIds())
-          .setInputPaused(sum.getInputPaused() || task.isAtHeldLimit(summary.sizeBytes()));
+          .setInputPaused(sum.getInputPaused() || task.isAtHeldLimit(summary.countedBytes()));
     }
     return sum.build();
   }

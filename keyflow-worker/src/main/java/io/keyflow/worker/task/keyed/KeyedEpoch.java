@@ -219,7 +219,7 @@ final class KeyedEpoch<O> {
     PauseRequest pauseRequest = output.getPauseRequest();
     boolean areTimersPaused = pauseRequest.includesRequest(PauseRequest.TIMERS);
     // A recovery must replay its input before it serves, so the limit does not apply until then.
-    boolean isAtHeldLimit = isCaughtUp && task.isAtHeldLimit(heldEvents.getSizeBytes());
+    boolean isAtHeldLimit = isCaughtUp && task.isAtHeldLimit(heldEvents.getCountedBytes());
     input.setPauseRequest(
         pauseRequest
             .mergeWith(isAtHeldLimit ? PauseRequest.TIMERS : PauseRequest.NONE)

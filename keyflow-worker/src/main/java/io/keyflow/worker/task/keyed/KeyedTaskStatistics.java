@@ -171,8 +171,20 @@ public final class KeyedTaskStatistics {
 
   public Optional<WaitCondition> getWaitCondition() {
     return Optional.ofNullable(loadWait)
+        .or(this::findCallWait)
         .or(() -> Optional.ofNullable(timerWaits).flatMap(TimerWaits::getWaitCondition))
         .or(() -> Optional.ofNullable(indexWait));
+  }
+
+  private Optional<WaitCondition> findCallWait() {
+    String message = getHeldSummary().callDelay();
+    return message.isEmpty()
+        ? Optional.empty()
+        : Optional.of(
+            WaitCondition.newBuilder()
+                .setKind(WaitCondition.Kind.KIND_CALLS_DELAYED)
+                .setMessage(message)
+                .build());
   }
 
   void setIndexWait(@Nullable WaitCondition condition) {

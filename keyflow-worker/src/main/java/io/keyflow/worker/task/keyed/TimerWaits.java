@@ -56,7 +56,7 @@ final class TimerWaits {
   Optional<WaitCondition> getWaitCondition() {
     if (isInputWaitReported) {
       return createCondition(
-          "Processing-time timers of stage '%s' wait until it has applied the input up to their timestamps. A partition that does not advance, or a held key of an earlier stage, delays them by at most %d s (`source.max-timer-delay`)."
+          "Processing-time timers of stage '%s' wait until it has applied the input up to their timestamps, with the results of its asynchronous calls. A partition that does not advance, or a held key of an earlier stage, delays them by at most %d s (`source.max-timer-delay`)."
               .formatted(stageName, maxTimerDelay.toSeconds()));
     }
     long watermarkMillis = reportedLimitMillis;
