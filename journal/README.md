@@ -58,6 +58,7 @@ Design decisions with their measurements and failed options. [docs/](../docs/arc
 | | [exchange-rounds](exchange-rounds.md) | Pipelined hops, and tasks on the exchange thread |
 | | [credit-in-bursts](credit-in-bursts.md) | Credit for a burst of slow records |
 | | [held-events](held-events.md) | Failing events, calls that never return, and the key group limit |
+| | [async-calls](async-calls.md) | `mapAsync` on held events: capacity, hot keys, and what later stages wait for |
 | | [sorted-maps](sorted-maps.md) | A derived B+ tree, order-preserving keys, and pages that are copied outside the read section |
 | | [indexes](indexes.md) | A generated stage, expiry as a logged removal, and fills after a change of the job |
 | | [keyed-state](keyed-state.md) | The off-heap store: time per event, readers and memory |

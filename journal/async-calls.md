@@ -1,0 +1,42 @@
+# Asynchronous calls
+
+**Problem.** A function that called a service of 50 ms had to block its task. A cluster peaked at 99 calls a second, and all keys went stale.
+The target was 2,000 a second without an effect on other keys, with each key's order, no wait at a barrier, and each result applied once.
+
+## Where pending events live
+
+| Option | Verdict |
+|---|---|
+| Drain the calls at each barrier | Barriers come every 250 ms, and one slow call would delay all checkpoints. Not built |
+| A list state and timers, in a function of `keyflow-api` | It would need its own copies of what held events have: origin and offset, conversion in a deployment, the operator's commands, and the limits on later stages' watermark and lag. Not built |
+| **Held entries.** Every event is held on arrival, and `HeldKeys` applies it once its result is there, as it does after the load of a cold key | Kept. The only format change is the input time in each event, so that a key that is never empty still advances the later stages |
+
+`CallScheduler` has all that is volatile, and knows events only by key and sequence number. A completion names its attempt, and reaches the task through a queue and a wake-up.
+A rollback or a deployment discards all calls, and a handoff only those of the moving key groups. Cancellations run on the blocking executor, because they invoke the job's callbacks.
+
+## Decisions
+
+- **A key's calls run concurrently.** One at a time gives a key 20 calls a second at 50 ms, and a hot key would then fill the limit and pause the job. A fixed limit per key lets a few keys with a hanging first call take the whole capacity.
+  So a key gets a further call only while it has fewer than the further calls of all keys leave free: n such keys take n / (n + 1).
+- **The oldest event goes first.** With turns among keys, a hot key would fall behind in a backlog, and with it the watermark.
+- **A backoff keeps its capacity.** That limits the rate at which an outage turns pending keys into held or rejected ones.
+- **Backpressure is the pause request of held events.** Withholding credit would hold up the barrier behind the records.
+- **A null result fails.** Dropping it would silently lose the event of a lookup that returns null by mistake.
+- **Warm-ups make no calls.** They would send 50,000 old events to a real service from each worker. The price is that a deployment does not test the stages behind the calls.
+- **A fallback does not wait for the calls beyond a second.** The catch-up marker has no time limit, so a backlog or an outage of the service would refuse the queries of all stages. Only the replay marker waits.
+
+## What was wrong at first
+
+| Found by | Fault | Fix |
+|---|---|---|
+| Reading `AnswerChecker` | Pending events were excepted from a position like held ones, so a read with `after` could lack an earlier record's result | The offsets end before the first pending event |
+| Seed 4,000,000,059 | A call for input from before a recovery failed after its task had caught up. Timers wait for a held key only during a catch-up, so a later timeout overtook the event | `TimerGate` counts the catch-up until its calls have ended |
+| A heap histogram in an outage | 300,000 pending keys took about 380 bytes of heap each, outside every limit | Each counts 1 KiB towards `worker.held-events-size` |
+| The same run | A lag of 86 s had no wait reason | `CALLS_DELAYED` |
+
+Seeds 4,000,000,028 and 4,000,000,052 never served with `source.serve-while-behind: false`, because the simulated service stayed slow after the other faults had ended: the remaining workers completed 128 and 151 calls a second, less than the input.
+The service now recovers with the other faults.
+
+## Measurements
+
+MEASUREMENTS
