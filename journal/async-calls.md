@@ -39,4 +39,11 @@ The service now recovers with the other faults.
 
 ## Measurements
 
-MEASUREMENTS
+Kafka, one coordinator, two workers, the producer and the service shared 4 cores of a busy machine. The input was 20,000 events a second over a million keys, 5% of them on five keys.
+All went to a stage without calls, and some also through `mapAsync` to a counter. Each row is 8 to 18 s after a warm-up. All counts were exact.
+
+| Calls of 50 ms | Workers' cores | From a send to its answer in the other stage, ms (p50/p99) | Query, ms | Replicated checkpoint, ms |
+|---|---|---|---|---|
+| None | 0.50; 0.49 | 41/53; 41/60 | 0.3/4; 0.5/6 | 22/47; 26/99 |
+| 2,000/s, `HttpClient` | 2.04; 1.26 | 41/71; 41/58 | 0.5/6; 0.4/4 | 36/164; 21/71 |
+| 20,000/s, a timer | 1.14; 1.17 | 41/59; 41/56 | 0.6/6; 0.5/6 | 26/82; 35/112 |

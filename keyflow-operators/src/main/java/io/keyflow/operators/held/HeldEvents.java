@@ -30,7 +30,13 @@ public interface HeldEvents {
    * @param countedBytes see {@link #getCountedBytes}
    * @param callDelay says why asynchronous calls are far behind; empty if they are not
    */
-  record Summary(int keyCount, long sizeBytes, String example, List<String> returnedItemIds, long countedBytes, String callDelay) {
+  record Summary(
+      int keyCount,
+      long sizeBytes,
+      String example,
+      List<String> returnedItemIds,
+      long countedBytes,
+      String callDelay) {
     public static final Summary NONE = new Summary(0, 0, "", List.of(), 0, "");
   }
 

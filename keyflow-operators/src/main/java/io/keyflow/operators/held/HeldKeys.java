@@ -363,7 +363,12 @@ public final class HeldKeys<O> implements HeldEvents {
                     stage.name(),
                     storage.readHeader(first.getValue()).cause);
     return new Summary(
-        failedKeyCount, sizeBytes, example, returnedItemIds, getCountedBytes(), pending.describeDelay());
+        failedKeyCount,
+        sizeBytes,
+        example,
+        returnedItemIds,
+        getCountedBytes(),
+        pending.describeDelay());
   }
 
   @Override

@@ -1,7 +1,7 @@
 package io.keyflow.operators.held;
 
-import static java.util.concurrent.TimeUnit.SECONDS;
 import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.keyflow.api.AsyncOptions;
 import io.keyflow.api.codec.ByteReader;
@@ -69,7 +69,8 @@ final class PendingEvents<O> {
 
   /** Returns why events have been pending for long, or empty text if none has. */
   String describeDelay() {
-    long maxArrivalMillis = operator.getJobTimeMillis() - SECONDS.toMillis(MIN_REPORTED_DELAY_SECONDS);
+    long maxArrivalMillis =
+        operator.getJobTimeMillis() - SECONDS.toMillis(MIN_REPORTED_DELAY_SECONDS);
     return calls
         .findBacklog()
         .filter(backlog -> backlog.arrivalJobMillis() <= maxArrivalMillis)

@@ -62,10 +62,14 @@ class AsyncCallsIT {
             Files.createDirectory(directory.resolve("jar")), CallingCounterJob.class);
     Map<String, String> settings =
         Map.of(
-            "job.jar", jar.toString(),
-            "job.class-name", CallingCounterJob.class.getName(),
-            "job.parameters.service", "http://127.0.0.1:" + service.getAddress().getPort(),
-            "worker.warm-up-duration", "1s");
+            "job.jar",
+            jar.toString(),
+            "job.class-name",
+            CallingCounterJob.class.getName(),
+            "job.parameters.service",
+            "http://127.0.0.1:" + service.getAddress().getPort(),
+            "worker.warm-up-duration",
+            "1s");
     try (var cluster = new CounterCluster(directory, 1, 2, settings);
         var traffic = new CounterTraffic(cluster.getBootstrapServers())) {
       LocalNode survivor = cluster.getProcesses().getNode("worker-0");
@@ -92,7 +96,11 @@ class AsyncCallsIT {
       traffic.awaitExactOutput();
       await()
           .atMost(CounterCluster.TIMEOUT)
-          .untilAsserted(() -> assertThat(countLoadedJobs(survivor)).as("loaded jobs of three").isBetween(1L, 2L));
+          .untilAsserted(
+              () ->
+                  assertThat(countLoadedJobs(survivor))
+                      .as("loaded jobs of three")
+                      .isBetween(1L, 2L));
     }
   }
 
@@ -143,7 +151,8 @@ class AsyncCallsIT {
               .map(value -> JsonMapper.shared().readTree(value).path("id").asLong())
               .collect(
                   groupingBy(
-                      id -> id % ((long) CounterTraffic.KEY_COUNT * CounterCluster.PARTITION_COUNT)));
+                      id ->
+                          id % ((long) CounterTraffic.KEY_COUNT * CounterCluster.PARTITION_COUNT)));
       assertThat(idsByKeyAndPartition.values())
           .isNotEmpty()
           .allSatisfy(ids -> assertThat(ids).isSorted());

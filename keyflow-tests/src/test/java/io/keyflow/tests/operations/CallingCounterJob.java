@@ -43,7 +43,9 @@ public final class CallingCounterJob implements Job {
             "counters",
             (event, context) -> {
               Counter counter = context.get(COUNTER).getOrDefault(new Counter(0, 0));
-              context.get(COUNTER).set(new Counter(counter.count() + 1, counter.idSum() + event.id()));
+              context
+                  .get(COUNTER)
+                  .set(new Counter(counter.count() + 1, counter.idSum() + event.id()));
               context.emit(event);
             })
         .withState(COUNTER)

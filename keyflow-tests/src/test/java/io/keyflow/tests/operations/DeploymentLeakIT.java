@@ -6,7 +6,6 @@ import static org.awaitility.Awaitility.await;
 import io.keyflow.cli.local.LocalNode;
 import io.keyflow.cli.local.NodeRole;
 import io.keyflow.client.KeyflowClient;
-import io.keyflow.tests.process.KeyflowProgram;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -117,7 +116,8 @@ class DeploymentLeakIT {
   private static Map<String, Long> measureUsage(LocalNode node) throws Exception {
     Map<String, Long> usage = NodeJvm.countInstances(node);
     usage.keySet().retainAll(JOB_CLASSES);
-    usage.put("threads", JOB_THREAD.matcher(NodeJvm.runJcmd(node, "Thread.print")).results().count());
+    usage.put(
+        "threads", JOB_THREAD.matcher(NodeJvm.runJcmd(node, "Thread.print")).results().count());
     try (Stream<Path> descriptors = Files.list(Path.of("/proc/%d/fd".formatted(node.pid())))) {
       usage.put("open jars", descriptors.filter(descriptor -> isJobJar(descriptor, node)).count());
     }
