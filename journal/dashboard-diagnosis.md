@@ -20,6 +20,7 @@ It also showed old or unknown values as current: a line across an outage, backup
 - A filled area under each line could not be told from the grey of a gap. The fill is gone.
 - Headings said "Now" above dimmed values. Only a current value has that word.
 - After a few faults, their ten incidents had moved the overload out of the visible rows. The last overload now has a paragraph of its own, and the table a filter by kind.
+- During an overload a sink showed "0/s in" behind a stage with 642/s out, because checkpoints were delayed. Its rates are now "saved" and "published".
 - On a phone, the mark of a truncated key and the cause of an incident were outside the window.
 
 A key with a line break had the same fault as a truncated one: its link found nothing, because an `input` element drops line breaks. The lookup now keeps the linked key itself.

@@ -69,7 +69,7 @@ test("shows an unknown state before the requests to paused coordinators time out
 
 test("explains the past overload on a new page, and follows a change of leader", async () => {
   await openDashboard();
-  const overload = page.locator("#incidents tr:has-text('OVERLOAD')", { hasText: /depots.*Peak lag.*YYC \(.* on worker-\d\)/ }).last();
+  const overload = page.locator("#incidents tr:has-text('OVERLOAD')", { hasText: /depots.*Hot keys.*YYC \(.* on worker-\d\)/ }).last();
   await overload.waitFor();
   const { leader } = await fetchJson(`${await fetchLeaderUrl()}v1/status`);
   const changes = page.locator("#incidents tr:has-text('LEADER_CHANGE')");

@@ -333,7 +333,7 @@ test("explains an overload of three hours ago, by keyboard", async () => {
 
   await waitForText("#incidents tbody tr:first-child", "HANDOFF");
   await page.selectOption("#incident-kind", "OVERLOAD");
-  await waitForText("#last-overload", `${MARKUP_KEY} saturates worker-0.Peak lag 1 min 30 s. Hot keys: ${MARKUP_KEY} (50 events/s in parcels on worker-0)`);
+  await waitForText("#last-overload", `${MARKUP_KEY} saturates worker-0.Hot keys at their peak: ${MARKUP_KEY} (50 events/s in parcels on worker-0)`);
   await waitForText("#charts", "Peak 100 ms");
   await page.waitForRequest(/since_ms/);
   await page.waitForRequest(/since_ms/);

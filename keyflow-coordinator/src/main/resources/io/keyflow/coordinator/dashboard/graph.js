@@ -40,7 +40,9 @@ function createRatio(className, title, ratio) {
 function describeLoad({ kind, load }) {
   if (!load) return [createElement("div", { className: "muted" }, "Load unknown")];
   const [inputRate, outputRate] = [load.records_in_per_second, load.records_out_per_second].map((rate) => `${formatRate(rate)}/s`);
-  const rates = kind === "SOURCE" ? `${outputRate} out` : `${inputRate} in, ${outputRate} out`;
+  // A sink receives output only when a checkpoint has saved it, which an overload delays.
+  const ratesByKind = { SOURCE: `${outputRate} out`, SINK: `${inputRate} saved, ${outputRate} published` };
+  const rates = ratesByKind[kind] ?? `${inputRate} in, ${outputRate} out`;
   const rows = [createElement("div", {}, rates), createRatio("busy", "Busy", load.busy_ratio)];
   if (load.max_busy_ratio - load.busy_ratio >= MIN_RATIO_EXCESS) {
     rows.push(createRatio("busy", `Busiest task${load.busiest_worker ? `, ${load.busiest_worker}` : ""}`, load.max_busy_ratio));

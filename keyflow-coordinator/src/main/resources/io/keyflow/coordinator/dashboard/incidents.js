@@ -4,7 +4,7 @@ import { describeHotKeys } from "./hot-keys.js";
 import { createColumn } from "./panels.js";
 import { createTable } from "./table.js";
 
-/** The lag and the hot keys of their samples explain these kinds. */
+/** The hot keys of their samples explain these kinds. */
 const LOAD_KINDS = new Set(["OVERLOAD", "LAG"]);
 const kindSelect = document.getElementById("incident-kind");
 /** The open ones first, and then the newest. */
@@ -19,10 +19,8 @@ export const selectOverlapping = (items, startMillis, endMillis) =>
 function createExplanation(cause, { kind, samples }) {
   const explanation = createElement("div", { className: "wrapped" }, cause);
   if (!LOAD_KINDS.has(kind)) return explanation;
-  const lags = samples.flatMap((sample) => sample.lag_ms ?? []);
   const hotKeys = describeHotKeys(samples);
-  const lagText = lags.length > 0 ? `Peak lag ${formatMillis(Math.max(...lags))}. ` : "";
-  explanation.append(createElement("div", { className: "muted" }, lagText, hotKeys.length > 0 ? "Hot keys: " : "", ...hotKeys));
+  if (hotKeys.length > 0) explanation.append(createElement("div", { className: "muted" }, "Hot keys at their peak: ", ...hotKeys));
   return explanation;
 }
 
