@@ -13,6 +13,7 @@ import org.junit.jupiter.api.Test;
 @Tag("long")
 class ColdKeySimulationTest {
   private static final int SEED_COUNT = 100;
+  private static final int LIST_SEED_COUNT = 20;
 
   @Test
   void keepsEveryInvariantWithColdKeys() {
@@ -32,6 +33,20 @@ class ColdKeySimulationTest {
         .isGreaterThan(SEED_COUNT / 2);
     assertThat(coverage.replicationCounts().get(ReplicationCase.FALLBACK))
         .isGreaterThan(SEED_COUNT / 10);
+  }
+
+  @Test
+  void keepsEveryInvariantWithLongLists() {
+    Queue<String> failures = new ConcurrentLinkedQueue<>();
+    RandomSimulation.Coverage coverage =
+        SimulationMain.runSeeds(
+            RandomSimulation.FIRST_LIST_SEED,
+            LIST_SEED_COUNT,
+            0,
+            failure -> failures.add(failure.getMessage()));
+
+    assertThat(failures).isEmpty();
+    assertThat(coverage.answerCount()).isGreaterThan(100L * LIST_SEED_COUNT);
   }
 
   @Test

@@ -58,6 +58,9 @@ public record RandomSimulation(long seed, int workerCount) {
    */
   public static final long FIRST_WINDOW_SEED = 5_000_000_000L;
 
+  /** A billion runs from this seed are like those with cold keys, and some keys have long lists. */
+  public static final long FIRST_LIST_SEED = 8_000_000_000L;
+
   private static final Duration FAULT_PERIOD = Duration.ofSeconds(10);
 
   /** What one or several runs have exercised. */
@@ -226,7 +229,11 @@ public record RandomSimulation(long seed, int workerCount) {
     if (hasIndexes()) {
       return seed / 4 % 3 == 2;
     }
-    return seed >= FIRST_COLD_SEED && seed - FIRST_COLD_SEED < 1_000_000_000;
+    return hasLongLists() || (seed >= FIRST_COLD_SEED && seed - FIRST_COLD_SEED < 1_000_000_000);
+  }
+
+  private boolean hasLongLists() {
+    return seed / 1_000_000_000 == FIRST_LIST_SEED / 1_000_000_000;
   }
 
   private boolean hasIndexes() {
@@ -245,6 +252,9 @@ public record RandomSimulation(long seed, int workerCount) {
             random.nextBoolean(),
             seed % 17 < 9,
             hasIndexes());
+    if (hasLongLists()) {
+      return shape.withLongLists();
+    }
     return hasCalls() ? shape.withCalls() : shape;
   }
 

@@ -1,5 +1,6 @@
 package io.keyflow.tests.simulation.workload;
 
+import io.keyflow.api.state.StateDescriptor;
 import io.keyflow.api.EventStream;
 import io.keyflow.api.Job;
 import io.keyflow.api.JobBuilder;
@@ -163,8 +164,8 @@ public record CountingJob(
 
   private Stage<OutputEvent> addStage(KeyedStream<InputEvent> input, String name) {
     return input
-        .process(name, new Counter(revision.number(), event -> eventHook.accept(name, event)))
-        .withState(TOTALS, RECENT)
+        .process(name, new Counter(revision.number(), shape.hasLongLists(), event -> eventHook.accept(name, event)))
+        .withState(shape.hasLongLists() ? new StateDescriptor[] {TOTALS, RECENT, LongLists.ORDINALS} : new StateDescriptor[] {TOTALS, RECENT})
         .withTimeToLive(TIME_TO_LIVE)
         .withView(name, Codecs.of(Totals.class), this::readTotals);
   }
@@ -181,15 +182,21 @@ public record CountingJob(
       throw new AssertionError(
           "K1: a key with count %d has the recent events %s".formatted(count, actual));
     }
+    if (shape.hasLongLists()) {
+      LongLists.checkList(state, count);
+    }
     viewHook.run();
     return totals;
   }
 
-  private record Counter(int revision, Consumer<InputEvent> eventHook)
+  private record Counter(int revision, boolean hasLongLists, Consumer<InputEvent> eventHook)
       implements KeyedFunction<InputEvent, OutputEvent> {
     @Override
     public void processEvent(InputEvent event, KeyedContext<OutputEvent> context) {
       Totals previous = addTotals(context, new Totals(1, event.computeChecksum(), 0));
+      if (hasLongLists) {
+        LongLists.appendOrdinal(context, event, previous.count());
+      }
       eventHook.accept(event);
       context.get(RECENT).put(previous.count(), event.timeMillis());
       context.get(RECENT).remove(previous.count() - RECENT_EVENT_COUNT);

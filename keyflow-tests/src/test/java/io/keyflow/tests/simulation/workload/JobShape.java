@@ -14,7 +14,8 @@ public record JobShape(
     boolean isBounded,
     boolean hasSideOutput,
     boolean hasWindows,
-    boolean hasCalls) {
+    boolean hasCalls,
+    boolean hasLongLists) {
   public static final JobShape ALL_FEATURES = new JobShape(true, true, true);
 
   /** Creates a job without the {@link TimeoutStages}. */
@@ -44,19 +45,20 @@ public record JobShape(
         false,
         false,
         false,
+        false,
         false);
   }
 
   /** Returns a job with both counting stages, whose sink and second stage read a side output. */
   public static JobShape ofInput(StartingOffsets startingOffsets, boolean isBounded) {
     return new JobShape(
-        true, true, true, false, false, startingOffsets, isBounded, true, false, false);
+        true, true, true, false, false, startingOffsets, isBounded, true, false, false, false);
   }
 
   /** Returns a job with event time and the {@link WindowStages}. */
   public static JobShape ofWindows() {
     return new JobShape(
-        false, true, true, false, false, StartingOffsets.earliest(), false, false, true, false);
+        false, true, true, false, false, StartingOffsets.earliest(), false, false, true, false, false);
   }
 
   /** Returns this job with a second stage and a sink, both behind the {@link CallService}. */
@@ -71,7 +73,14 @@ public record JobShape(
         isBounded,
         hasSideOutput,
         hasWindows,
-        true);
+        true,
+        hasLongLists);
+  }
+
+  /** Returns this job with the {@link LongLists} in its counting stages. */
+  public JobShape withLongLists() {
+    return new JobShape(
+        hasSecondStage, hasTimers, hasSink, hasTimeouts, hasIndexes, startingOffsets, isBounded, hasSideOutput, hasWindows, hasCalls, true);
   }
 
   /** Returns the names of the counting stages, which are also the view names. */
