@@ -154,7 +154,7 @@ public final class CheckpointReader {
     if (listedSegments.isEmpty()) {
       listedSegments.addAll(SegmentSets.decode(manifest.getSegments()));
     }
-    if (!listedSegments.contains(new SegmentSets.Entry(segment.id(), segment.sizeBytes()))) {
+    if (!listedSegments.contains(SegmentSets.Entry.of(segment))) {
       throw new CorruptCheckpointException(
           SegmentDirectory.of(manifest).getObjectName(segment.id()),
           "key group %d refers to it, but the manifest of checkpoint %d does not list it"

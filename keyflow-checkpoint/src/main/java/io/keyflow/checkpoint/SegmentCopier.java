@@ -91,7 +91,7 @@ public final class SegmentCopier {
           freeBytes.acquireUninterruptibly(reservedBytes);
           try {
             consumer.acceptSegment(
-                segment, sourceDirectory.readSegment(source, segment.id(), segment.sizeBytes()));
+                segment, sourceDirectory.readObject(source, segment.id(), segment.sizeBytes()));
           } finally {
             freeBytes.release(reservedBytes);
           }

@@ -54,7 +54,7 @@ public record SegmentDirectory(String clusterId, long generation) {
   }
 
   public String getObjectName(SegmentId id) {
-    return getPrefix() + id + ".segment";
+    return getPrefix() + id.getObjectId() + ".segment";
   }
 
   /** Blocks until it has read and verified a whole segment. */
@@ -68,11 +68,25 @@ public record SegmentDirectory(String clusterId, long generation) {
     return bytes;
   }
 
-  /** Blocks until it has read exactly {@code length} bytes, which it does not verify. */
+  /** Blocks until it has read and verified a whole object, which may be a pack. */
+  byte[] readObject(CheckpointStore store, SegmentId id, int sizeBytes) throws IOException {
+    byte[] bytes = readRange(store, id, 0, sizeBytes);
+    try {
+      SegmentFormat.verifyObject(id, bytes);
+    } catch (CorruptSegmentException e) {
+      throw new CorruptCheckpointException(getObjectName(id), e);
+    }
+    return bytes;
+  }
+
+  /**
+   * Blocks until it has read exactly {@code length} bytes, which it does not verify. {@code offset}
+   * counts from the start of the segment.
+   */
   public byte[] readRange(CheckpointStore store, SegmentId id, int offset, int length)
       throws IOException {
     String name = getObjectName(id);
-    try (InputStream input = store.openRange(name, offset, length)) {
+    try (InputStream input = store.openRange(name, (long) id.packOffset() + offset, length)) {
       var bytes = new byte[Math.clamp(length, 0, SegmentFormat.MAX_SEGMENT_BYTES)];
       CorruptCheckpointException.checkField(
           name,

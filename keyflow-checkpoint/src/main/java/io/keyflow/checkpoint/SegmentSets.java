@@ -12,17 +12,19 @@ import java.util.stream.Stream;
 
 /** Encodes and combines the segment lists of manifests. All functions are pure. */
 public final class SegmentSets {
-  /** One segment of a set. */
-  public record Entry(SegmentId id, int sizeBytes) {}
+  /** One object of a set: a segment, or a pack of them. */
+  public record Entry(SegmentId id, int sizeBytes) {
+    static Entry of(SegmentUsage segment) {
+      return new Entry(segment.id().getObjectId(), segment.getObjectBytes());
+    }
+  }
 
   private SegmentSets() {}
 
-  /** Returns those of {@code segments} to which a stub refers. */
+  /** Returns the objects of those {@code segments} to which a stub refers. */
   public static SegmentSet encodeReferenced(List<SegmentUsage> segments) {
     return encode(
-        segments.stream()
-            .filter(segment -> segment.liveBytes() > 0)
-            .map(segment -> new Entry(segment.id(), segment.sizeBytes())));
+        segments.stream().filter(segment -> segment.liveBytes() > 0).map(Entry::of).distinct());
   }
 
   /** Returns the least checkpoint ID among those of {@code segments} that have no stub yet. */

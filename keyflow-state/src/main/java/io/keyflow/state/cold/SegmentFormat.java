@@ -2,12 +2,13 @@ package io.keyflow.state.cold;
 
 import io.keyflow.api.codec.ByteReader;
 import io.keyflow.api.codec.ByteWriter;
+import java.util.Arrays;
 import java.util.zip.CRC32C;
 
 /**
  * The framing of a segment: a header, then records. The header and each record are one frame, whose
- * checksum also covers the segment's ID and the frame's offset. So a record is verified by itself,
- * and valid bytes from another address are refused.
+ * checksum also covers the ID of the segment's object, and the frame's offset in it. So a record is
+ * verified by itself, and valid bytes from another address are refused.
  */
 public final class SegmentFormat {
   public static final int MAX_SEGMENT_BYTES = 1 << 27;
@@ -42,6 +43,30 @@ public final class SegmentFormat {
     for (int offset = HEADER_BYTES; offset < bytes.length; ) {
       offset += verifyRecordAt(id, bytes, offset);
     }
+  }
+
+  /**
+   * Verifies an object of the store, which is one segment or a pack.
+   *
+   * @throws CorruptSegmentException if {@code bytes} are not a sequence of segments of {@code id}
+   */
+  public static void verifyObject(SegmentId id, byte[] bytes) {
+    int offset = 0;
+    do {
+      int remainingBytes = bytes.length - offset;
+      int statedBytes =
+          remainingBytes < HEADER_BYTES ? 0 : readInt(bytes, offset + HEADER_BYTES - Integer.BYTES);
+      // The verification refuses a size that is out of range.
+      int sizeBytes = Math.clamp(statedBytes, 0, remainingBytes);
+      if (sizeBytes == bytes.length) {
+        verifySegment(id, bytes);
+      } else {
+        verifySegment(
+            new SegmentId(id.checkpointId(), id.nonce(), offset, bytes.length),
+            Arrays.copyOfRange(bytes, offset, offset + sizeBytes));
+      }
+      offset += sizeBytes;
+    } while (offset < bytes.length);
   }
 
   /**
@@ -83,19 +108,25 @@ public final class SegmentFormat {
     return length;
   }
 
-  /** Fills in the header, for which {@code segment} has room before its records. */
-  static void writeHeader(SegmentId id, int keyGroup, ByteWriter segment) {
+  /**
+   * Fills in the header, for which {@code segment} has room before its records, and all checksums.
+   */
+  static void finishSegment(SegmentId id, int keyGroup, ByteWriter segment) {
     segment.setInt(FRAME_BYTES, MAGIC);
     segment.setInt(FRAME_BYTES + Integer.BYTES, FORMAT_VERSION);
     segment.setInt(FRAME_BYTES + 2 * Integer.BYTES, keyGroup);
     segment.setInt(FRAME_BYTES + 3 * Integer.BYTES, segment.getPosition());
-    finishFrame(id, segment, 0, HEADER_BYTES);
+    setFrameLength(segment, 0, HEADER_BYTES);
+    byte[] array = segment.getArray();
+    for (int offset = 0; offset < segment.getPosition(); ) {
+      int length = readInt(array, offset + Integer.BYTES);
+      segment.setInt(offset, computeChecksum(id, offset, array, offset, length));
+      offset += length;
+    }
   }
 
-  /** Fills in the length and the checksum of the frame at {@code offset}. */
-  static void finishFrame(SegmentId id, ByteWriter segment, int offset, int length) {
+  static void setFrameLength(ByteWriter segment, int offset, int length) {
     segment.setInt(offset + Integer.BYTES, length);
-    segment.setInt(offset, computeChecksum(id, offset, segment.getArray(), offset, length));
   }
 
   private static boolean isFrameValid(
@@ -110,7 +141,7 @@ public final class SegmentFormat {
     var address = new ByteWriter(2 * Long.BYTES + Integer.BYTES);
     address.writeLong(id.checkpointId());
     address.writeLong(id.nonce());
-    address.writeInt(segmentOffset);
+    address.writeInt(id.packOffset() + segmentOffset);
     var checksum = new CRC32C();
     checksum.update(address.getArray(), 0, address.getPosition());
     checksum.update(array, offset + Integer.BYTES, length - Integer.BYTES);

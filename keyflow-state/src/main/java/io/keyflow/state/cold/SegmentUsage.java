@@ -6,4 +6,9 @@ package io.keyflow.state.cold;
  * @param sizeBytes the size of the segment, or 0 while it is being built
  * @param liveBytes the size of the records that stubs refer to; 0 only for a pending segment
  */
-public record SegmentUsage(SegmentId id, int keyGroup, int sizeBytes, int liveBytes) {}
+public record SegmentUsage(SegmentId id, int keyGroup, int sizeBytes, int liveBytes) {
+  /** Returns the size of the object in the store that has this segment. */
+  public int getObjectBytes() {
+    return id.isPacked() ? id.packBytes() : sizeBytes;
+  }
+}

@@ -62,7 +62,12 @@ public final class SegmentWriter {
   }
 
   public byte[] finishSegment() {
-    SegmentFormat.writeHeader(id, keyGroup, output);
+    return finishSegment(id);
+  }
+
+  /** {@code finalId} may add a position in a pack to the writer's ID. */
+  public byte[] finishSegment(SegmentId finalId) {
+    SegmentFormat.finishSegment(finalId, keyGroup, output);
     return output.toByteArray();
   }
 
@@ -85,7 +90,7 @@ public final class SegmentWriter {
 
   private int finishRecord(int offset) {
     int length = getSizeBytes() - offset;
-    SegmentFormat.finishFrame(id, output, offset, length);
+    SegmentFormat.setFrameLength(output, offset, length);
     return length;
   }
 }

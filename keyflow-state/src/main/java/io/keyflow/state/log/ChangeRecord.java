@@ -34,6 +34,9 @@ final class ChangeRecord {
   /** The record replaces the key's root entry, if it has one, by a stub. */
   static final int STUB_TAG = 32;
 
+  /** In the position of a stub's segment size: a position in a pack precedes that size. */
+  static final int PACKED_SEGMENT_MARK = 0;
+
   static final int END_OF_CELLS = 0;
 
   private final EntryChange change;
@@ -159,14 +162,21 @@ final class ChangeRecord {
   }
 
   private static Stub readStub(ByteReader input) {
+    long version = input.readVarLong();
+    long timestamp = input.readVarLong();
+    var id = new SegmentId(input.readVarLong(), input.readLong());
+    int segmentBytes = input.readVarInt();
+    if (segmentBytes == PACKED_SEGMENT_MARK) {
+      id = new SegmentId(id.checkpointId(), id.nonce(), input.readVarInt(), input.readVarInt());
+      segmentBytes = input.readVarInt();
+      if (id.packOffset() < 0 || (long) id.packOffset() + segmentBytes > id.packBytes()) {
+        throw new DecodeException(
+            "A pack of %d bytes cannot have a segment of %d bytes at offset %d"
+                .formatted(id.packBytes(), segmentBytes, id.packOffset()));
+      }
+    }
     var stub =
-        new Stub(
-            input.readVarLong(),
-            input.readVarLong(),
-            new SegmentId(input.readVarLong(), input.readLong()),
-            input.readVarInt(),
-            input.readVarInt(),
-            input.readVarInt());
+        new Stub(version, timestamp, id, segmentBytes, input.readVarInt(), input.readVarInt());
     if (stub.segmentBytes() > SegmentFormat.MAX_SEGMENT_BYTES
         || stub.offset() < SegmentFormat.HEADER_BYTES
         || stub.length() <= 0

@@ -15,7 +15,7 @@ final class RecordWriter {
   /** Room for the numbers of one call, each stored as a whole word, and for the slack of a copy. */
   private static final int MAX_OVERHEAD_BYTES = 48 + Memory.COPY_SLACK_BYTES;
 
-  private static final int MAX_STUB_NUMBER_BYTES = 50;
+  private static final int MAX_STUB_NUMBER_BYTES = 64;
   private static final int VARINT_BITS_PER_WORD = 56;
   private static final long CONTINUATION_BITS = 0x8080808080808080L;
 
@@ -83,7 +83,13 @@ final class RecordWriter {
     address = putLongVarLong(address, stub.timestamp());
     address = putLongVarLong(address, stub.segment().checkpointId());
     putWord(address, stub.segment().nonce());
-    address = putLongVarLong(address + Long.BYTES, stub.segmentBytes());
+    address += Long.BYTES;
+    if (stub.segment().isPacked()) {
+      address = putVarLong(address, ChangeRecord.PACKED_SEGMENT_MARK);
+      address = putLongVarLong(address, stub.segment().packOffset());
+      address = putLongVarLong(address, stub.segment().packBytes());
+    }
+    address = putLongVarLong(address, stub.segmentBytes());
     address = putLongVarLong(address, stub.offset());
     output.setPosition(putVarLong(address, stub.length()));
   }

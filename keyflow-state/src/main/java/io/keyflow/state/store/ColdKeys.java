@@ -18,11 +18,12 @@ import io.keyflow.state.table.StubTable;
 import io.keyflow.state.table.TableSchema;
 import io.keyflow.state.table.TimerScan;
 import java.util.ArrayList;
-import java.util.BitSet;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Supplier;
 import org.agrona.collections.Int2IntHashMap;
+import org.agrona.collections.Int2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -62,7 +63,8 @@ public final class ColdKeys {
   private final EntryKey key;
   private final EntryKey childKey;
   private final ColdRecordDecoder decoder;
-  private final List<SegmentBuild> builds = new ArrayList<>();
+  private final Set<SegmentBuild> builds = new LinkedHashSet<>();
+  private final Int2ObjectHashMap<List<SegmentBuild>> buildsByKeyGroup = new Int2ObjectHashMap<>();
   private final Int2IntHashMap pinnedBytesByKeyGroup = new Int2IntHashMap(0);
   private long lastRescanMillis;
   private int lastOffloadCandidate = NO_KEY_GROUP;
@@ -191,7 +193,6 @@ public final class ColdKeys {
    * #NO_KEY_GROUP}.
    */
   public int selectOffloadKeyGroup() {
-    BitSet busyKeyGroups = listBusyKeyGroups();
     int selectedId = NO_KEY_GROUP;
     long maxBytes = 0;
     int groupCount = directory.getGroupCount();
@@ -199,7 +200,7 @@ public final class ColdKeys {
       KeyGroup group = directory.getGroupAfter(lastOffloadCandidate);
       lastOffloadCandidate = group.getId();
       long hotBytes = getHotBytes(group);
-      if (hotBytes > maxBytes && !busyKeyGroups.get(group.getId())) {
+      if (hotBytes > maxBytes && !buildsByKeyGroup.containsKey(group.getId())) {
         selectedId = group.getId();
         maxBytes = hotBytes;
       }
@@ -221,7 +222,6 @@ public final class ColdKeys {
    * size is at most {@code maxInputBytes}, unless there is only one.
    */
   public List<SegmentUsage> planCompaction(int maxInputBytes) {
-    BitSet busyKeyGroups = listBusyKeyGroups();
     var planner = new SegmentCompactionPlanner(maxInputBytes);
     int groupCount = directory.getGroupCount();
     for (int index = 0;
@@ -230,11 +230,16 @@ public final class ColdKeys {
       KeyGroup group = directory.getGroupAfter(lastCompactionCandidate);
       lastCompactionCandidate = group.getId();
       StubTable stubs = group.getStubs();
-      if (stubs != null && !busyKeyGroups.get(group.getId())) {
+      if (stubs != null && !buildsByKeyGroup.containsKey(group.getId())) {
         planner.addKeyGroup(stubs);
       }
     }
     return planner.getPlan();
+  }
+
+  /** Returns whether the store has the key group, and no pending segment of it. */
+  public boolean isIdle(int keyGroup) {
+    return directory.findGroup(keyGroup) != null && !buildsByKeyGroup.containsKey(keyGroup);
   }
 
   /** Begins a segment, which is pending until it is installed or discarded. */
@@ -244,6 +249,7 @@ public final class ColdKeys {
         new OffloadCandidates(group, limits, slot -> transaction.get().isListRarelyRead(slot));
     var build = new SegmentBuild(id, group, candidates, tracker, this);
     builds.add(build);
+    buildsByKeyGroup.computeIfAbsent(keyGroup, (int _) -> new ArrayList<>(1)).add(build);
     return build;
   }
 
@@ -253,7 +259,7 @@ public final class ColdKeys {
     directory.listGroups().forEach(group -> segments.addAll(group.listSegments()));
     contents.retired.listGroups().forEach(group -> segments.addAll(group.listSegments()));
     for (SegmentBuild build : builds) {
-      if (segments.stream().noneMatch(segment -> segment.id().equals(build.getId()))) {
+      if (!build.isReferenced()) {
         segments.add(new SegmentUsage(build.getId(), build.getKeyGroup(), build.getSizeBytes(), 0));
       }
     }
@@ -290,10 +296,8 @@ public final class ColdKeys {
 
   /** Call it for each change of a key's contents that keeps its version. */
   void recordHiddenWrite(KeyGroup group, EntryKey rootKey) {
-    for (SegmentBuild build : builds) {
-      if (build.getKeyGroup() == group.getId()) {
-        build.excludeKey(rootKey.getHash());
-      }
+    for (SegmentBuild build : getBuilds(group.getId())) {
+      build.excludeKey(rootKey.getHash());
     }
   }
 
@@ -349,7 +353,13 @@ public final class ColdKeys {
   }
 
   void removeBuild(SegmentBuild build) {
-    builds.remove(build);
+    if (builds.remove(build)) {
+      List<SegmentBuild> remaining = getBuilds(build.getKeyGroup());
+      remaining.remove(build);
+      if (remaining.isEmpty()) {
+        buildsByKeyGroup.remove(build.getKeyGroup());
+      }
+    }
   }
 
   void discardPendingWork() {
@@ -359,11 +369,7 @@ public final class ColdKeys {
   }
 
   void discardPendingWork(int keyGroup) {
-    for (SegmentBuild build : List.copyOf(builds)) {
-      if (build.getKeyGroup() == keyGroup) {
-        build.discard();
-      }
-    }
+    List.copyOf(getBuilds(keyGroup)).forEach(SegmentBuild::discard);
     prefixLoader.cancelWaits(keyGroup);
     pinnedBytesByKeyGroup.remove(keyGroup);
   }
@@ -385,9 +391,7 @@ public final class ColdKeys {
     return Math.max(0, group.getHotBytes() - pinnedBytesByKeyGroup.get(group.getId()));
   }
 
-  private BitSet listBusyKeyGroups() {
-    var keyGroups = new BitSet();
-    builds.forEach(build -> keyGroups.set(build.getKeyGroup()));
-    return keyGroups;
+  private List<SegmentBuild> getBuilds(int keyGroup) {
+    return buildsByKeyGroup.getOrDefault(keyGroup, List.of());
   }
 }

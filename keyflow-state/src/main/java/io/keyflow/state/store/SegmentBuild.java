@@ -1,6 +1,9 @@
 package io.keyflow.state.store;
 
+import static java.util.Objects.requireNonNull;
+
 import io.keyflow.state.cold.CorruptSegmentException;
+import io.keyflow.state.cold.Segment;
 import io.keyflow.state.cold.SegmentId;
 import io.keyflow.state.log.ChangeTracker;
 import io.keyflow.state.memory.Memory;
@@ -12,6 +15,9 @@ import io.keyflow.state.table.MapField;
 import io.keyflow.state.table.Stub;
 import io.keyflow.state.table.StubTable;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
 import java.util.Queue;
 import org.agrona.collections.IntHashSet;
 import org.jspecify.annotations.Nullable;
@@ -22,7 +28,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <ol>
  *   <li>The <em>copy</em> changes nothing: add inputs, call {@link #continueCopy} until it returns
- *       false, then {@link #finishCopy}.
+ *       false, then {@link #finishCopy} or {@link #finishCopies}.
  *   <li>The <em>installation</em> is logged: call {@link #continueInstall} until it returns false.
  *       It skips the keys that have changed since their copy.
  * </ol>
@@ -35,7 +41,6 @@ import org.jspecify.annotations.Nullable;
 public final class SegmentBuild {
   private static final int STEP_BUDGET_BYTES = 512 << 10;
 
-  private final SegmentId id;
   private final KeyGroup group;
   private final ChangeTracker tracker;
   private final ColdKeys owner;
@@ -46,6 +51,7 @@ public final class SegmentBuild {
   private final Queue<ListSpill> spills = new ArrayDeque<>();
   private final IntHashSet excludedKeyHashes = new IntHashSet();
   private @Nullable SegmentCopier copier;
+  private SegmentId id;
   private int sizeBytes;
   private boolean isDiscarded;
   private boolean isEnded;
@@ -66,6 +72,7 @@ public final class SegmentBuild {
     mapChange = new EntryChange(group.getSchema());
   }
 
+  /** Returns the ID, which gains its position in a pack in {@link #finishCopies}. */
   public SegmentId getId() {
     return id;
   }
@@ -116,14 +123,40 @@ public final class SegmentBuild {
 
   /** Returns the segment. If it would have no key, discards the build and returns null. */
   public byte @Nullable [] finishCopy() {
-    if (copier == null || isEmpty()) {
-      discard();
-      return null;
+    List<Segment> segments = finishCopies(List.of(this));
+    return segments.isEmpty() ? null : segments.getFirst().bytes();
+  }
+
+  /**
+   * Like {@link #finishCopy}, for builds of different key groups that have the same ID. Returns the
+   * segments in the order in which they form one object, without those of the discarded builds.
+   */
+  public static List<Segment> finishCopies(List<SegmentBuild> builds) {
+    List<SegmentBuild> members = new ArrayList<>();
+    int packBytes = 0;
+    for (SegmentBuild build : builds) {
+      if (build.copier == null || build.isEmpty()) {
+        build.discard();
+      } else {
+        members.add(build);
+        packBytes = Math.addExact(packBytes, build.copier.getSizeBytes());
+      }
     }
-    byte[] bytes = copier.finishSegment();
-    copier = null;
-    sizeBytes = bytes.length;
-    return bytes;
+    // A holder has ranges of key groups, and so needs one range of the pack.
+    members.sort(Comparator.comparingInt(SegmentBuild::getKeyGroup));
+    List<Segment> segments = new ArrayList<>();
+    int offset = 0;
+    for (SegmentBuild build : members) {
+      if (members.size() > 1) {
+        build.id = new SegmentId(build.id.checkpointId(), build.id.nonce(), offset, packBytes);
+      }
+      byte[] bytes = requireNonNull(build.copier).finishSegment(build.id);
+      build.copier = null;
+      build.sizeBytes = bytes.length;
+      segments.add(new Segment(build.id, build.getKeyGroup(), bytes));
+      offset += bytes.length;
+    }
+    return segments;
   }
 
   /**
@@ -164,6 +197,12 @@ public final class SegmentBuild {
 
   void excludeKey(int keyHash) {
     excludedKeyHashes.add(keyHash);
+  }
+
+  /** Returns whether a stub refers to the segment. */
+  boolean isReferenced() {
+    StubTable stubs = group.getStubs();
+    return stubs != null && stubs.hasSegment(id);
   }
 
   private void endBuild() {

@@ -16,7 +16,7 @@ import java.util.List;
  * </ul>
  */
 final class SegmentCompactionPlanner {
-  private static final double MAX_GARBAGE_SHARE = 0.4;
+  static final double MAX_GARBAGE_SHARE = 0.4;
   private static final int MERGE_COUNT = 8;
 
   /** All segments that are smaller than this are in the lowest tier. */

@@ -97,8 +97,12 @@ final class SegmentCopier {
     return hasWork();
   }
 
-  byte[] finishSegment() {
-    return writer.finishSegment();
+  int getSizeBytes() {
+    return writer.getSizeBytes();
+  }
+
+  byte[] finishSegment(SegmentId finalId) {
+    return writer.finishSegment(finalId);
   }
 
   private boolean hasWork() {

@@ -75,6 +75,10 @@ public final class StubTable {
     return segmentsById.size();
   }
 
+  public boolean hasSegment(SegmentId id) {
+    return segmentsById.containsKey(id);
+  }
+
   /** Returns whether a segment has been added since {@link #markSegmentsExamined}. */
   public boolean hasUnexaminedSegments() {
     return hasUnexaminedSegments;

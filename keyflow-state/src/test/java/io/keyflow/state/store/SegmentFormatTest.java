@@ -21,6 +21,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Stored segments stay readable, and damaged ones are refused. */
 class SegmentFormatTest {
@@ -32,16 +34,19 @@ class SegmentFormatTest {
 
   private final StoreFactory factory = new StoreFactory(TestStore.LAYOUT, 1);
 
-  @Test
-  void restoresTheStoredSamples() {
+  @ParameterizedTest
+  @CsvSource({"block-v4-stubs, 0", "block-v4-packed-stub, 200"})
+  void restoresTheStoredSamples(String stubSample, int packBytes) {
     var keys = new TreeMap<String, KeyModel>();
     try (DetachedKeyGroup group = factory.createDetachedKeyGroup(300)) {
-      for (String name : List.of("block-v1-base", "block-v4-stubs")) {
+      for (String name : List.of("block-v1-base", stubSample)) {
         byte[] block = Samples.readSample(name);
         group.applyBlock(1, block, 0, block.length);
       }
       assertThat(group.listSegments())
-          .containsExactly(new SegmentUsage(ID, 300, SEGMENT.length, PLAIN.length()));
+          .containsExactly(
+              new SegmentUsage(
+                  new SegmentId(7, -2, 0, packBytes), 300, SEGMENT.length, PLAIN.length()));
       factory.visitContents(
           group,
           _ -> SEGMENT,

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.keyflow.state.cold.ColdAddress;
 import io.keyflow.state.cold.ColdRecord;
+import io.keyflow.state.cold.Segment;
 import io.keyflow.state.cold.SegmentFormat;
 import io.keyflow.state.cold.SegmentId;
 import io.keyflow.state.cold.SegmentUsage;
@@ -41,6 +42,15 @@ final class TestSegments {
   void finishBuild(SegmentBuild build) {
     writeSegment(build);
     runSteps(build::continueInstall);
+  }
+
+  /** Stores and installs builds that have the same ID. */
+  List<Segment> finishPack(List<SegmentBuild> builds) {
+    builds.forEach(build -> runSteps(build::continueCopy));
+    List<Segment> pack = SegmentBuild.finishCopies(builds);
+    pack.forEach(segment -> bytesById.put(segment.id(), segment.bytes()));
+    builds.forEach(build -> runSteps(build::continueInstall));
+    return pack;
   }
 
   void offloadKeys(KeyedStore store, int keyGroup, long maxBytes) {

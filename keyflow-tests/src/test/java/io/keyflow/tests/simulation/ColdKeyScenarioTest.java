@@ -9,7 +9,6 @@ import io.keyflow.tests.simulation.fault.DiskFaultKind;
 import io.keyflow.tests.simulation.fault.DiskFaults;
 import io.keyflow.tests.simulation.fault.FaultInjector;
 import io.keyflow.tests.simulation.workload.CountingJob;
-import io.keyflow.testsupport.ExpectedFailure;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
@@ -38,11 +37,10 @@ class ColdKeyScenarioTest extends SimulationScenario {
   }
 
   @Test
-  @ExpectedFailure(bug = "small-segments", message = "objects for the cold keys")
   void storesFewColdKeysOfManyKeyGroupsInFewObjects() {
     startColdCluster(1);
 
-    assertThat(segments.sumMeter("cold.segments")).as("objects for the cold keys").isLessThan(16);
+    assertThat(segments.countReferencedObjects()).as("objects for the cold keys").isLessThan(16);
   }
 
   @Test

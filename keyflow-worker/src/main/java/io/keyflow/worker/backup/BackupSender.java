@@ -245,16 +245,18 @@ final class BackupSender {
         .toList();
   }
 
-  /** Returns the backups and the future owners that have been sent {@code keyGroup}. */
-  List<WorkerDescriptor> listHolders(int keyGroup) {
-    var keyGroups = new BitSet();
-    keyGroups.set(keyGroup);
-    return Stream.concat(streamsByHolder.values().stream(), futureOwnerStreams.stream())
+  /** Returns which of {@code keyGroups} each backup and each future owner has been sent. */
+  Map<WorkerDescriptor, BitSet> listHolders(BitSet keyGroups) {
+    Map<WorkerDescriptor, BitSet> keyGroupsByHolder = new LinkedHashMap<>();
+    Stream.concat(streamsByHolder.values().stream(), futureOwnerStreams.stream())
         .map(stream -> stream.describeCopies(keyGroups))
         .filter(backup -> backup.getKeyGroups().getRunsCount() > 0)
-        .map(BackupTarget::getHolder)
-        .distinct()
-        .toList();
+        .forEach(
+            backup ->
+                keyGroupsByHolder
+                    .computeIfAbsent(backup.getHolder(), _ -> new BitSet())
+                    .or(KeyGroupSets.decode(backup.getKeyGroups())));
+    return keyGroupsByHolder;
   }
 
   void closeStreams() {

@@ -12,7 +12,7 @@ import io.keyflow.runtime.Scheduler;
 import io.keyflow.runtime.transport.Transport;
 import io.keyflow.state.CopyLoader;
 import io.keyflow.state.DetachedKeyGroup;
-import io.keyflow.state.cold.SegmentId;
+import io.keyflow.state.cold.SegmentUsage;
 import io.keyflow.worker.memory.BackupMemory;
 import io.keyflow.worker.segment.HeldSegments;
 import io.keyflow.worker.segment.SegmentService;
@@ -82,7 +82,7 @@ public final class BackupService implements Backups {
     holder = new BackupHolder(job, memory);
     logParts = new LogPartExchange(transport, incarnation);
     announcements = new SegmentAnnouncements(transport, incarnation, segments);
-    segments.setAnnouncer(this::announceSegment);
+    segments.setAnnouncer(this::announceSegments);
     acceptor = new OwnerAcceptor(incarnation, holder, logParts, announcements);
     transport.listen(port, acceptor::acceptConnection);
     scheduler.scheduleRepeatedly(MEMORY_CHECK_INTERVAL, () -> checkCopies(segments));
@@ -280,9 +280,11 @@ public final class BackupService implements Backups {
     }
   }
 
-  private void announceSegment(SegmentId id, int keyGroup, int sizeBytes, Runnable listener) {
+  private void announceSegments(List<SegmentUsage> segments, Runnable listener) {
+    var keyGroups = new BitSet();
+    segments.forEach(segment -> keyGroups.set(segment.keyGroup()));
     scheduler.execute(
-        () -> announcements.announceSegment(sender.listHolders(keyGroup), id, sizeBytes, listener));
+        () -> announcements.announceSegments(sender.listHolders(keyGroups), segments, listener));
   }
 
   public LogParts getLogParts() {

@@ -8,10 +8,13 @@ import io.keyflow.runtime.transport.Connection;
 import io.keyflow.runtime.transport.ConnectionHandler;
 import io.keyflow.runtime.transport.Transport;
 import io.keyflow.state.cold.SegmentId;
+import io.keyflow.state.cold.SegmentUsage;
 import io.keyflow.worker.segment.SegmentService;
 import io.netty.buffer.ByteBuf;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -43,27 +46,23 @@ final class SegmentAnnouncements {
     this.segments = segments;
   }
 
-  /** Runs {@code listener} once each of {@code holders} has replied, has failed or is late. */
-  void announceSegment(
-      List<WorkerDescriptor> holders, SegmentId id, int sizeBytes, Runnable listener) {
-    var announcement =
-        SegmentAnnouncement.newBuilder()
-            .setCheckpointId(id.checkpointId())
-            .setNonce(id.nonce())
-            .setSizeBytes(sizeBytes)
-            .build();
-    var remainingCount = new AtomicInteger(holders.size() + 1);
+  /** Runs {@code listener} once each holder has replied, has failed or is late. */
+  void announceSegments(
+      Map<WorkerDescriptor, BitSet> keyGroupsByHolder,
+      List<SegmentUsage> newSegments,
+      Runnable listener) {
+    var remainingCount = new AtomicInteger(keyGroupsByHolder.size() + 1);
     Runnable countReply =
         () -> {
           if (remainingCount.decrementAndGet() == 0) {
             listener.run();
           }
         };
-    for (WorkerDescriptor holder : holders) {
-      linksByHolder
-          .computeIfAbsent(holder.getIncarnation(), _ -> new HolderLink(holder))
-          .sendAnnouncement(announcement, countReply);
-    }
+    keyGroupsByHolder.forEach(
+        (holder, keyGroups) ->
+            linksByHolder
+                .computeIfAbsent(holder.getIncarnation(), _ -> new HolderLink(holder))
+                .sendAnnouncement(encodeSegments(newSegments, keyGroups), countReply));
     countReply.run();
   }
 
@@ -76,10 +75,10 @@ final class SegmentAnnouncements {
       @Override
       public void onFrame(ByteBuf frame) throws IOException {
         SegmentAnnouncement message = SegmentAnnouncement.parseFrom(frame.nioBuffer());
-        segments.prefetchSegment(
-            new SegmentId(message.getCheckpointId(), message.getNonce()),
-            message.getSizeBytes(),
-            () -> transport.getScheduler().execute(() -> connection.sendMessage(message)));
+        SegmentAnnouncement reply = createReply(message);
+        segments.prefetchSegments(
+            decodeSegments(message),
+            () -> transport.getScheduler().execute(() -> connection.sendMessage(reply)));
       }
 
       @Override
@@ -102,6 +101,43 @@ final class SegmentAnnouncements {
         link.close();
       }
     }
+  }
+
+  private static SegmentAnnouncement encodeSegments(List<SegmentUsage> all, BitSet keyGroups) {
+    SegmentId id = all.getFirst().id();
+    SegmentAnnouncement.Builder message =
+        SegmentAnnouncement.newBuilder()
+            .setCheckpointId(id.checkpointId())
+            .setNonce(id.nonce())
+            .setPackBytes(id.packBytes());
+    for (SegmentUsage segment : all) {
+      if (keyGroups.get(segment.keyGroup())) {
+        message.addPackOffsets(segment.id().packOffset()).addSizesBytes(segment.sizeBytes());
+      }
+    }
+    return message.build();
+  }
+
+  /** A download needs neither the key groups nor the live sizes. */
+  private static List<SegmentUsage> decodeSegments(SegmentAnnouncement message) {
+    List<SegmentUsage> decoded = new ArrayList<>();
+    for (int index = 0; index < message.getSizesBytesCount(); index++) {
+      var id =
+          new SegmentId(
+              message.getCheckpointId(),
+              message.getNonce(),
+              message.getPackOffsets(index),
+              message.getPackBytes());
+      decoded.add(new SegmentUsage(id, 0, message.getSizesBytes(index), 0));
+    }
+    return decoded;
+  }
+
+  private static SegmentAnnouncement createReply(SegmentAnnouncement message) {
+    return SegmentAnnouncement.newBuilder()
+        .setCheckpointId(message.getCheckpointId())
+        .setNonce(message.getNonce())
+        .build();
   }
 
   private final class HolderLink implements ConnectionHandler {
@@ -129,8 +165,9 @@ final class SegmentAnnouncements {
       if (isLate) {
         listener.run();
       } else {
-        listeners.put(announcement, listener);
-        transport.getScheduler().schedule(TIMEOUT, () -> expireAnnouncement(announcement));
+        SegmentAnnouncement reply = createReply(announcement);
+        listeners.put(reply, listener);
+        transport.getScheduler().schedule(TIMEOUT, () -> expireAnnouncement(reply));
       }
       if (++unconfirmedCount > MAX_UNCONFIRMED_COUNT) {
         close();
@@ -157,8 +194,8 @@ final class SegmentAnnouncements {
       releaseListeners();
     }
 
-    private void expireAnnouncement(SegmentAnnouncement announcement) {
-      if (listeners.containsKey(announcement)) {
+    private void expireAnnouncement(SegmentAnnouncement reply) {
+      if (listeners.containsKey(reply)) {
         isLate = true;
         releaseListeners();
       }

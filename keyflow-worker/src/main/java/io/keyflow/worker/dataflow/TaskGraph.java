@@ -429,7 +429,9 @@ public final class TaskGraph implements Dataflow {
   @Override
   public WorkerStatistics sampleStatistics() {
     monitor.reportSegments(segments, epoch != null && !isWarmingUp);
-    return monitor.sampleStatistics(current, epoch, isWarmingUp).toBuilder()
+    WorkerStatistics sample = monitor.sampleStatistics(current, epoch, isWarmingUp);
+    segments.setDurableCheckpointId(sample.getDurableCheckpointId());
+    return sample.toBuilder()
         .setSegmentCache(segments.getStatistics())
         .addAllFailedBackupHolders(backups.getFailedHolders())
         .build();

@@ -43,6 +43,18 @@ public final class OffloadPolicy {
   /** Of the limit: stays hot even if the stubs fill the rest, so that active keys need no I/O. */
   private static final double MIN_HOT_SHARE = 0.25;
 
+  /** Offloads and compactions use the heap, which a small worker takes from its state. */
+  private static final int LIMIT_BYTES_PER_PENDING_BYTE = 8;
+
+  private static final long MIN_PENDING_BYTES = 256 << 10;
+  private static final long MAX_PENDING_BYTES = 16 << 20;
+
+  /**
+   * By default, backups reduce the limit only beyond this multiple of the state memory. They are
+   * measured with their unreclaimed space, and the leader gives some holders more than the mean.
+   */
+  private static final double DEFAULT_BACKUP_TOLERANCE = 1.35;
+
   private final OffloadSettings settings;
   private final WorkerMemory memory;
   private final BackupMemory backups;
@@ -146,13 +158,22 @@ public final class OffloadPolicy {
     long stateMemoryBytes = getStateMemoryBytes();
     long shareBytes = stateMemoryBytes / copyCount;
     // The backups' owners shrink them too, so they take at most half of the share.
-    long limitBytes =
-        Math.clamp(stateMemoryBytes - backups.getBackupBytes(), shareBytes / 2, shareBytes);
+    long totalBytes =
+        settings.stateMemoryBytes() > 0 || settings.hasConfiguredCapacity()
+            ? stateMemoryBytes
+            : (long) (stateMemoryBytes * DEFAULT_BACKUP_TOLERANCE);
+    long limitBytes = Math.clamp(totalBytes - backups.getBackupBytes(), shareBytes / 2, shareBytes);
     return settings.stateMemoryBytes() > 0
         ? limitBytes
         : Math.min(
             Math.min(limitBytes, backups.getMaxResidentBytes()),
             (long) (memory.getLimits().stateCapacityBytes() * MAX_CAPACITY_SHARE * survivingShare));
+  }
+
+  /** Returns the bound on the pending offloads of a task, and on the inputs of its compactions. */
+  public long getMaxPendingBytes() {
+    return Math.clamp(
+        getLimitBytes() / LIMIT_BYTES_PER_PENDING_BYTE, MIN_PENDING_BYTES, MAX_PENDING_BYTES);
   }
 
   /** Returns that limit as the control protocol states it, with 0 for no limit. */

@@ -30,7 +30,7 @@ final class SegmentCache {
   /** A job without cold keys only has to delete the files of an earlier one. */
   private static final Duration IDLE_START_DELAY = Duration.ofMinutes(1);
 
-  /** Covers a rollback, and the time until a backup refers to an announced segment. */
+  /** Covers a repeated seed, and the time until a backup refers to an announced segment. */
   private static final int MAX_UNUSED_TICKS = 20;
 
   private static final int MAX_UNUSED_TICKS_WHILE_FILLING = 3;
@@ -62,6 +62,7 @@ final class SegmentCache {
   private volatile List<SegmentUsage> ownedSegments = List.of();
   private volatile HeldSegments heldSegments = new HeldSegments();
   private volatile BitSet downloadedKeyGroups = new BitSet();
+  private volatile long durableCheckpointId;
   private volatile boolean hasState;
   private volatile boolean isRoomRequested;
   private volatile boolean isClosed;
@@ -69,6 +70,7 @@ final class SegmentCache {
   private Disk.Space space = DiskUsage.UNKNOWN.space();
   private boolean isMeasuring;
   private long tickCount;
+  private long countedCheckpointId;
   private long failingTickCount;
   private boolean isDownloading;
   private double downloadedBytesPerTick;
@@ -96,6 +98,10 @@ final class SegmentCache {
     if (!segments.isEmpty()) {
       activate();
     }
+  }
+
+  void setDurableCheckpointId(long checkpointId) {
+    durableCheckpointId = checkpointId;
   }
 
   void setHeldSegments(HeldSegments held) {
@@ -140,10 +146,16 @@ final class SegmentCache {
       files.startListing(this::updateDownloads);
     }
     failingTickCount = files.getWriteFailure().isPresent() ? failingTickCount + 1 : 0;
+    if (countedCheckpointId != durableCheckpointId) {
+      countedCheckpointId = durableCheckpointId;
+      files.countSave();
+    }
     DiskUsage usage = updateDownloads();
     if (hasState) {
       files.deleteUnusedFiles(
-          usage.isFilling() ? MAX_UNUSED_TICKS_WHILE_FILLING : MAX_UNUSED_TICKS, !usage.isFull());
+          usage.isFilling() ? MAX_UNUSED_TICKS_WHILE_FILLING : MAX_UNUSED_TICKS,
+          !usage.isFull(),
+          collectPresentKeyGroups());
     }
     boolean usesDisk = isRoomRequested || usage.cachedBytes() + usage.missingBytes() > 0;
     if (usesDisk) {
@@ -180,12 +192,18 @@ final class SegmentCache {
     downloadedKeyGroups = downloaded;
   }
 
+  private BitSet collectPresentKeyGroups() {
+    var keyGroups = (BitSet) heldSegments.keyGroups().clone();
+    ownedSegments.forEach(segment -> keyGroups.set(segment.keyGroup()));
+    return keyGroups;
+  }
+
   /** Returns those of owned key groups first. */
   private List<SegmentUsage> findMissingSegments(HeldSegments held) {
     Map<SegmentId, SegmentUsage> missing = new LinkedHashMap<>();
     for (List<SegmentUsage> segments : List.of(ownedSegments, held.segments())) {
       for (SegmentUsage segment : segments) {
-        if (!files.useFile(segment.id(), segment.sizeBytes()) && segment.liveBytes() > 0) {
+        if (!files.useListedFile(segment) && segment.liveBytes() > 0) {
           missing.putIfAbsent(segment.id(), segment);
         }
       }

@@ -1,5 +1,8 @@
 package io.keyflow.worker.segment;
 
+import static java.util.stream.Collectors.groupingBy;
+import static java.util.stream.Collectors.toList;
+
 import io.keyflow.api.connector.CheckpointStore;
 import io.keyflow.checkpoint.CorruptCheckpointException;
 import io.keyflow.checkpoint.SegmentDirectory;
@@ -8,12 +11,20 @@ import io.keyflow.runtime.Clock;
 import io.keyflow.runtime.Failures;
 import io.keyflow.runtime.NodeEnvironment;
 import io.keyflow.runtime.Scheduler;
+import io.keyflow.state.cold.CorruptSegmentException;
+import io.keyflow.state.cold.Segment;
+import io.keyflow.state.cold.SegmentFormat;
 import io.keyflow.state.cold.SegmentId;
 import io.keyflow.state.cold.SegmentUsage;
+import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -38,7 +49,11 @@ final class SegmentDownloader {
   /** Lets a download of a damaged object delay the others only briefly. */
   private static final long DAMAGED_OBJECT_RETRY_NANOS = 5_000_000_000L;
 
-  private record Download(SegmentId id, int sizeBytes, boolean isAnnounced, Runnable listener) {}
+  /** The segments of one object, which one ranged read delivers. */
+  private record Download(List<SegmentUsage> segments, boolean isAnnounced, Runnable listener) {}
+
+  /** {@code damages} describes the segments that the store does not have intact. */
+  private record Result(List<Segment> segments, Map<SegmentId, String> damages) {}
 
   /** {@code description} is empty until the failure has been repeated. */
   private record Damage(long retryNanos, String description) {}
@@ -50,7 +65,7 @@ final class SegmentDownloader {
   private final Supplier<SegmentDirectory> directory;
   private final SegmentFiles files;
   private final Queue<Download> announced = new ArrayDeque<>();
-  private final Queue<SegmentUsage> missing = new ArrayDeque<>();
+  private final Queue<List<SegmentUsage>> missing = new ArrayDeque<>();
   private final Set<SegmentId> running = new HashSet<>();
   private final Map<SegmentId, Damage> damagedObjects = new HashMap<>();
   private Runnable completionListener = () -> {};
@@ -58,6 +73,7 @@ final class SegmentDownloader {
   private long downloadedBytes;
   private long recoveredBytes;
   private long nextStartNanos;
+  private int runningCount;
   private int failureCount;
   private boolean isStartScheduled;
 
@@ -101,7 +117,11 @@ final class SegmentDownloader {
   /** Replaces the segments to download, most urgent first. */
   void setMissingSegments(List<SegmentUsage> segments) {
     missing.clear();
-    missing.addAll(segments);
+    missing.addAll(
+        segments.stream()
+            .collect(
+                groupingBy(segment -> segment.id().getObjectId(), LinkedHashMap::new, toList()))
+            .values());
     if (!damagedObjects.isEmpty()) {
       damagedObjects
           .keySet()
@@ -110,17 +130,17 @@ final class SegmentDownloader {
     startDownloads();
   }
 
-  /** Downloads a new segment before all others. {@code listener} runs after a failure too. */
-  void downloadAnnouncedSegment(SegmentId id, int sizeBytes, Runnable listener) {
+  /** Downloads new segments before all others. {@code listener} runs after a failure too. */
+  void downloadAnnouncedSegments(List<SegmentUsage> segments, Runnable listener) {
     if (announced.size() >= MAX_ANNOUNCED_COUNT) {
       announced.remove().listener().run();
     }
-    announced.add(new Download(id, sizeBytes, true, listener));
+    announced.add(new Download(segments, true, listener));
     startDownloads();
   }
 
   private void startDownloads() {
-    while (running.size() < MAX_DOWNLOAD_COUNT
+    while (runningCount < MAX_DOWNLOAD_COUNT
         && downloadingBytes < MAX_DOWNLOADING_BYTES
         && !(announced.isEmpty() && missing.isEmpty())) {
       long delayNanos = nextStartNanos - clock.getElapsedNanos();
@@ -130,8 +150,7 @@ final class SegmentDownloader {
         scheduleStart(delayNanos);
         return;
       } else {
-        SegmentUsage segment = missing.remove();
-        startDownload(new Download(segment.id(), segment.sizeBytes(), false, () -> {}));
+        startDownload(new Download(missing.remove(), false, () -> {}));
       }
     }
   }
@@ -149,54 +168,106 @@ final class SegmentDownloader {
   }
 
   private void startDownload(Download download) {
-    SegmentId id = download.id();
     long nowNanos = clock.getElapsedNanos();
-    Damage damage = damagedObjects.get(id);
-    if ((damage != null && nowNanos < damage.retryNanos())
-        || files.useFile(id, download.sizeBytes())
-        || files.isChanging(id)
-        || !running.add(id)) {
+    List<SegmentUsage> segments =
+        download.segments().stream()
+            .filter(segment -> isNeeded(segment, nowNanos))
+            .sorted(Comparator.comparing(SegmentUsage::id))
+            .toList();
+    if (segments.isEmpty()) {
       download.listener().run();
       return;
     }
-    downloadingBytes += download.sizeBytes();
+    var started = new Download(segments, download.isAnnounced(), download.listener());
+    segments.forEach(segment -> running.add(segment.id()));
+    runningCount++;
+    downloadingBytes += computeRangeBytes(segments);
     nextStartNanos =
         Math.max(nextStartNanos, nowNanos)
-            + download.sizeBytes() * 1_000_000_000L / BYTES_PER_SECOND;
+            + computeRangeBytes(segments) * 1_000_000_000L / BYTES_PER_SECOND;
     SegmentDirectory location = directory.get();
     environment.callBlocking(
-        () -> location.readSegment(store, id, download.sizeBytes()),
+        () -> readSegments(location, segments),
         scheduler,
-        bytes -> {
-          damagedObjects.remove(id);
-          files.writeFile(id, bytes, isWritten -> finishDownload(download, isWritten));
+        result -> {
+          result.damages().forEach(this::recordDamage);
+          result.segments().forEach(segment -> damagedObjects.remove(segment.id()));
+          files.writeFiles(
+              result.segments(),
+              isWritten -> finishDownload(started, isWritten ? result.segments() : List.of()));
         },
         failure -> {
-          // A first failure can be the network's, or concern a segment that is no longer needed.
           if (CorruptCheckpointException.isDataFailure(failure)) {
-            damagedObjects.put(
-                id,
-                new Damage(
-                    clock.getElapsedNanos() + (damage == null ? 0 : DAMAGED_OBJECT_RETRY_NANOS),
-                    damage == null ? "" : Failures.describeFailure(failure)));
+            segments.forEach(
+                segment -> recordDamage(segment.id(), Failures.describeFailure(failure)));
           }
-          finishDownload(download, false);
+          finishDownload(started, List.of());
         });
   }
 
-  private void finishDownload(Download download, boolean isWritten) {
-    running.remove(download.id());
-    downloadingBytes -= download.sizeBytes();
-    downloadedBytes += isWritten ? download.sizeBytes() : 0;
-    recoveredBytes += isWritten && !download.isAnnounced() ? download.sizeBytes() : 0;
-    failureCount = isWritten ? 0 : failureCount + 1;
+  private boolean isNeeded(SegmentUsage segment, long nowNanos) {
+    Damage damage = damagedObjects.get(segment.id());
+    return (damage == null || nowNanos >= damage.retryNanos())
+        && !files.useFile(segment.id(), segment.sizeBytes())
+        && !files.isChanging(segment.id())
+        && !running.contains(segment.id());
+  }
+
+  /** Blocks, on any thread. */
+  private Result readSegments(SegmentDirectory location, List<SegmentUsage> segments)
+      throws IOException {
+    SegmentId firstId = segments.getFirst().id();
+    byte[] range = location.readRange(store, firstId, 0, computeRangeBytes(segments));
+    var result = new Result(new ArrayList<>(), new LinkedHashMap<>());
+    for (SegmentUsage segment : segments) {
+      int start = segment.id().packOffset() - firstId.packOffset();
+      byte[] bytes =
+          segments.size() == 1
+              ? range
+              : Arrays.copyOfRange(range, start, start + segment.sizeBytes());
+      try {
+        SegmentFormat.verifySegment(segment.id(), bytes);
+        result.segments().add(new Segment(segment.id(), segment.keyGroup(), bytes));
+      } catch (CorruptSegmentException e) {
+        var failure = new CorruptCheckpointException(location.getObjectName(segment.id()), e);
+        result.damages().put(segment.id(), Failures.describeFailure(failure));
+      }
+    }
+    return result;
+  }
+
+  /** A first failure can be the network's, or concern a segment that is no longer needed. */
+  private void recordDamage(SegmentId id, String description) {
+    long nowNanos = clock.getElapsedNanos();
+    damagedObjects.put(
+        id,
+        damagedObjects.containsKey(id)
+            ? new Damage(nowNanos + DAMAGED_OBJECT_RETRY_NANOS, description)
+            : new Damage(nowNanos, ""));
+  }
+
+  private void finishDownload(Download download, List<Segment> written) {
+    download.segments().forEach(segment -> running.remove(segment.id()));
+    runningCount--;
+    downloadingBytes -= computeRangeBytes(download.segments());
+    long writtenBytes = written.stream().mapToLong(segment -> segment.bytes().length).sum();
+    downloadedBytes += writtenBytes;
+    recoveredBytes += download.isAnnounced() ? 0 : writtenBytes;
+    failureCount = written.isEmpty() ? failureCount + 1 : 0;
     nextStartNanos =
         Math.max(
             nextStartNanos, clock.getElapsedNanos() + BACKOFF.getDelay(failureCount).toNanos());
     download.listener().run();
     startDownloads();
-    if (isWritten && !download.isAnnounced() && missing.isEmpty() && running.isEmpty()) {
+    if (!written.isEmpty() && !download.isAnnounced() && missing.isEmpty() && runningCount == 0) {
       completionListener.run();
     }
+  }
+
+  /** {@code segments} must be in the order of their object. */
+  private static int computeRangeBytes(List<SegmentUsage> segments) {
+    return segments.getLast().id().packOffset()
+        + segments.getLast().sizeBytes()
+        - segments.getFirst().id().packOffset();
   }
 }

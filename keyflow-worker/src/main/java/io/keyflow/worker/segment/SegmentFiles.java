@@ -4,9 +4,12 @@ import io.keyflow.runtime.BlockingCalls;
 import io.keyflow.runtime.Failures;
 import io.keyflow.runtime.Scheduler;
 import io.keyflow.runtime.disk.Disk;
+import io.keyflow.state.cold.Segment;
 import io.keyflow.state.cold.SegmentId;
+import io.keyflow.state.cold.SegmentUsage;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -14,6 +17,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.Callable;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -34,10 +38,18 @@ final class SegmentFiles {
   /** A restarted worker is seeded with its backups only after it serves. */
   private static final int EXTRA_TICKS_FOR_FOUND_FILE = 60;
 
+  /** Covers the age of the segment lists, and a checkpoint that was in flight. */
+  private static final int MAX_SUPERSEDED_SAVE_COUNT = 3;
+
   private static final class File {
     final long sizeBytes;
     long lastUseTick;
     boolean isDamaged;
+
+    /** The key group that last referred to it, or -1, and the {@link #saveCount} at that time. */
+    int keyGroup = -1;
+
+    long lastUseSaveCount;
 
     File(long sizeBytes, long lastUseTick) {
       this.sizeBytes = sizeBytes;
@@ -54,6 +66,10 @@ final class SegmentFiles {
   private final Set<SegmentId> changedFiles = new HashSet<>();
 
   private long tick;
+
+  /** The ticks before which the durable checkpoint has advanced. */
+  private long saveCount;
+
   private long usedBytes;
   private long queuedWriteBytes;
   private boolean isListing;
@@ -93,6 +109,21 @@ final class SegmentFiles {
     return !file.isDamaged && file.sizeBytes == sizeBytes;
   }
 
+  /** Like {@link #useFile}, for a segment that a key group has listed. */
+  boolean useListedFile(SegmentUsage segment) {
+    File file = files.get(segment.id());
+    if (file != null) {
+      file.keyGroup = segment.keyGroup();
+      file.lastUseSaveCount = saveCount;
+    }
+    return useFile(segment.id(), segment.sizeBytes());
+  }
+
+  /** Call it in each tick before which the durable checkpoint has advanced. */
+  void countSave() {
+    saveCount++;
+  }
+
   /** The file stays until it is replaced, because its other records may be the only ones left. */
   void markDamaged(SegmentId id) {
     File file = files.get(id);
@@ -105,51 +136,70 @@ final class SegmentFiles {
     return changingFiles.contains(id);
   }
 
-  /** Tells {@code listener} whether the file has been written. */
-  void writeFile(SegmentId id, byte[] bytes, Consumer<Boolean> listener) {
-    if (queuedWriteBytes > MAX_QUEUED_WRITE_BYTES || !changingFiles.add(id)) {
+  /** Writes a file for each segment, and tells {@code listener} whether all have been written. */
+  void writeFiles(List<Segment> segments, Consumer<Boolean> listener) {
+    List<Segment> accepted = new ArrayList<>();
+    Set<SegmentId> tooLongFiles = new HashSet<>();
+    boolean hasRoom = queuedWriteBytes <= MAX_QUEUED_WRITE_BYTES;
+    for (Segment segment : segments) {
+      if (hasRoom && changingFiles.add(segment.id())) {
+        accepted.add(segment);
+        queuedWriteBytes += segment.bytes().length;
+        File previous = files.get(segment.id());
+        if (previous != null && previous.sizeBytes > segment.bytes().length) {
+          tooLongFiles.add(segment.id());
+        }
+      }
+    }
+    if (accepted.isEmpty()) {
       listener.accept(false);
       return;
     }
-    queuedWriteBytes += bytes.length;
-    File previous = files.get(id);
-    boolean isTooLong = previous != null && previous.sizeBytes > bytes.length;
-    Consumer<Boolean> completion =
-        isWritten -> {
-          queuedWriteBytes -= bytes.length;
-          finishChange(id);
-          var file = new File(isWritten ? bytes.length : 0, tick);
-          putFile(id, file);
-          listener.accept(isWritten);
+    var writtenCount = new AtomicInteger();
+    Runnable completion =
+        () -> {
+          recordWrites(accepted, writtenCount.get());
+          listener.accept(writtenCount.get() == segments.size());
         };
     callDisk(
         () -> {
-          if (isTooLong) {
-            disk.deleteFile(getName(id));
+          for (Segment segment : accepted) {
+            if (tooLongFiles.contains(segment.id())) {
+              disk.deleteFile(getName(segment.id()));
+            }
+            disk.writeRange(getName(segment.id()), 0, segment.bytes(), 0, segment.bytes().length);
+            writtenCount.incrementAndGet();
           }
-          disk.writeRange(getName(id), 0, bytes, 0, bytes.length);
           return true;
         },
         _ -> {
           writeFailure = Optional.empty();
-          completion.accept(true);
+          completion.run();
         },
         failure -> {
           if (writeFailure.isEmpty()) {
             LOG.warn("Cannot write a segment to node.data-directory: {}", failure.toString());
           }
           writeFailure = Optional.of(Failures.describeFailure(failure));
-          completion.accept(false);
+          completion.run();
         });
   }
 
-  /** Advances the time, and deletes the files that were last used over {@code maxAgeTicks} ago. */
-  void deleteUnusedFiles(int maxAgeTicks, boolean keepsFoundFiles) {
+  /**
+   * Advances the time, and deletes the files that were last used over {@code maxAgeTicks} ago. If
+   * one of {@code presentKeyGroups} has stopped referring to a file, that is deleted as soon as no
+   * rollback can need it.
+   */
+  void deleteUnusedFiles(int maxAgeTicks, boolean keepsFoundFiles, BitSet presentKeyGroups) {
     List<SegmentId> unused = new ArrayList<>();
     files.forEach(
         (id, file) -> {
           file.lastUseTick = keepsFoundFiles ? file.lastUseTick : Math.min(file.lastUseTick, tick);
-          if (tick - file.lastUseTick > maxAgeTicks && changingFiles.add(id)) {
+          boolean isSuperseded =
+              file.keyGroup >= 0
+                  && presentKeyGroups.get(file.keyGroup)
+                  && saveCount - file.lastUseSaveCount > MAX_SUPERSEDED_SAVE_COUNT;
+          if ((isSuperseded || tick - file.lastUseTick > maxAgeTicks) && changingFiles.add(id)) {
             unused.add(id);
           }
         });
@@ -185,6 +235,20 @@ final class SegmentFiles {
             listener.run();
           },
           _ -> finishListing());
+    }
+  }
+
+  /**
+   * The write after the first {@code writtenCount} has failed, and may have left a partial file.
+   */
+  private void recordWrites(List<Segment> segments, int writtenCount) {
+    for (int index = 0; index < segments.size(); index++) {
+      Segment segment = segments.get(index);
+      queuedWriteBytes -= segment.bytes().length;
+      finishChange(segment.id());
+      if (index <= writtenCount) {
+        putFile(segment.id(), new File(index < writtenCount ? segment.bytes().length : 0, tick));
+      }
     }
   }
 

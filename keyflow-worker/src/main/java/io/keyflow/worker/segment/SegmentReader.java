@@ -35,6 +35,9 @@ final class SegmentReader {
   /** About the latency of an object store, so an earlier second request would gain little. */
   private static final long HEDGE_DELAY_NANOS = 25_000_000;
 
+  /** A compaction reads hundreds of segments at once, which queue behind the disk's writes. */
+  private static final long SEGMENT_HEDGE_DELAY_NANOS = 1_000_000_000;
+
   private static final Duration HEDGE_CHECK_INTERVAL = Duration.ofMillis(10);
 
   /** Bounds what a stalled disk, or a stalled store, can accumulate. */
@@ -84,6 +87,7 @@ final class SegmentReader {
             address.segment(),
             address.offset(),
             address.length(),
+            HEDGE_DELAY_NANOS,
             bytes -> ColdRecord.parse(address, bytes))
         .startRead(disk.getReadExecutor());
   }
@@ -93,6 +97,7 @@ final class SegmentReader {
             segment.id(),
             0,
             segment.sizeBytes(),
+            SEGMENT_HEDGE_DELAY_NANOS,
             bytes -> {
               SegmentFormat.verifySegment(segment.id(), bytes);
               return bytes;
@@ -147,12 +152,12 @@ final class SegmentReader {
 
     private volatile @Nullable Exception storeFailure;
 
-    Read(SegmentId id, int offset, int length, Function<byte[], T> parser) {
+    Read(SegmentId id, int offset, int length, long delayNanos, Function<byte[], T> parser) {
       this.id = id;
       this.offset = offset;
       this.length = length;
       this.parser = parser;
-      hedgeNanos = clock.getElapsedNanos() + HEDGE_DELAY_NANOS + length * NANOS_PER_BYTE;
+      hedgeNanos = clock.getElapsedNanos() + delayNanos + length * NANOS_PER_BYTE;
     }
 
     CompletableFuture<T> startRead(Executor diskExecutor) {

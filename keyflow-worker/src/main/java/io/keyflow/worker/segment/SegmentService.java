@@ -13,6 +13,7 @@ import io.keyflow.runtime.NodeEnvironment;
 import io.keyflow.runtime.Scheduler;
 import io.keyflow.state.cold.ColdAddress;
 import io.keyflow.state.cold.ColdRecord;
+import io.keyflow.state.cold.Segment;
 import io.keyflow.state.cold.SegmentId;
 import io.keyflow.state.cold.SegmentUsage;
 import io.micrometer.core.instrument.Counter;
@@ -20,6 +21,7 @@ import io.micrometer.core.instrument.FunctionCounter;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.file.NoSuchFileException;
 import java.time.Duration;
 import java.util.List;
@@ -59,7 +61,7 @@ public final class SegmentService implements SegmentStore {
   private final Counter writtenBytes;
   private final Map<String, String> ownerRecordNames = new ConcurrentHashMap<>();
   private volatile SegmentDirectory directory = NO_DIRECTORY;
-  private volatile SegmentAnnouncer announcer = (_, _, _, listener) -> listener.run();
+  private volatile SegmentAnnouncer announcer = (_, listener) -> listener.run();
   private volatile long nextWriteNanos;
 
   /** Confined to the segment thread. */
@@ -107,18 +109,24 @@ public final class SegmentService implements SegmentStore {
     cache.setOwnedSegments(segments, isComplete);
   }
 
+  /** Lets the disk free the segments that no rollback can need any more. */
+  public void setDurableCheckpointId(long checkpointId) {
+    cache.setDurableCheckpointId(checkpointId);
+  }
+
   /** Like {@link #setOwnedSegments}, for the copies that this worker holds. */
   public void setHeldSegments(HeldSegments segments) {
     cache.setHeldSegments(segments);
   }
 
-  /** Downloads a segment that an owner has announced. {@code listener} runs after a failure too. */
-  public void prefetchSegment(SegmentId id, int sizeBytes, Runnable listener) {
+  /** Downloads announced segments of one object. {@code listener} runs after a failure too. */
+  public void prefetchSegments(List<SegmentUsage> segments, Runnable listener) {
     cache.activate();
+    long sizeBytes = segments.stream().mapToLong(SegmentUsage::sizeBytes).sum();
     if (cache.getStatus().usage().getAvailableBytes() < sizeBytes) {
       listener.run();
     } else {
-      scheduler.execute(() -> downloader.downloadAnnouncedSegment(id, sizeBytes, listener));
+      scheduler.execute(() -> downloader.downloadAnnouncedSegments(segments, listener));
     }
   }
 
@@ -154,7 +162,15 @@ public final class SegmentService implements SegmentStore {
   }
 
   @Override
-  public CompletableFuture<@Nullable Void> writeSegment(SegmentId id, int keyGroup, byte[] bytes) {
+  public CompletableFuture<@Nullable Void> writeSegments(List<Segment> segments) {
+    SegmentId id = segments.getFirst().id().getObjectId();
+    List<SegmentUsage> usages =
+        segments.stream()
+            .map(
+                segment ->
+                    new SegmentUsage(segment.id(), segment.keyGroup(), segment.bytes().length, 0))
+            .toList();
+    int sizeBytes = usages.getFirst().getObjectBytes();
     cache.activate();
     SegmentDirectory location = directory;
     var durable = new CompletableFuture<@Nullable Void>();
@@ -162,13 +178,12 @@ public final class SegmentService implements SegmentStore {
     scheduler.execute(
         () -> {
           scheduler.schedule(FILE_TIMEOUT, () -> cached.complete(null));
-          if (cache.getStatus().usage().getAvailableBytes() < bytes.length) {
+          if (cache.getStatus().usage().getAvailableBytes() < sizeBytes) {
             cached.complete(null);
           } else {
-            files.writeFile(id, bytes, _ -> cached.complete(null));
+            files.writeFiles(segments, _ -> cached.complete(null));
           }
         });
-    int sizeBytes = bytes.length;
     Consumer<Exception> onFailure =
         failure -> {
           if (++failedWriteCount == 1) {
@@ -194,11 +209,11 @@ public final class SegmentService implements SegmentStore {
     BlockingCalls.startCall(
         storeExecutor,
         () -> {
-          store.writeObject(location.getObjectName(id), bytes);
+          store.writeObject(location.getObjectName(id), concatenateSegments(segments, sizeBytes));
           return true;
         },
         scheduler,
-        _ -> announcer.announceSegment(id, keyGroup, sizeBytes, onAnnounced),
+        _ -> announcer.announceSegments(usages, onAnnounced),
         onFailure);
     return durable.thenCompose(_ -> cached);
   }
@@ -211,6 +226,15 @@ public final class SegmentService implements SegmentStore {
   @Override
   public CompletableFuture<byte[]> readSegment(SegmentUsage segment) {
     return reader.readSegment(segment);
+  }
+
+  private static byte[] concatenateSegments(List<Segment> segments, int sizeBytes) {
+    if (segments.size() == 1) {
+      return segments.getFirst().bytes();
+    }
+    ByteBuffer pack = ByteBuffer.allocate(sizeBytes);
+    segments.forEach(segment -> pack.put(segment.bytes()));
+    return pack.array();
   }
 
   private SegmentDirectory getDirectory() {

@@ -2,8 +2,9 @@ package io.keyflow.worker.segment;
 
 import io.keyflow.state.cold.ColdAddress;
 import io.keyflow.state.cold.ColdRecord;
-import io.keyflow.state.cold.SegmentId;
+import io.keyflow.state.cold.Segment;
 import io.keyflow.state.cold.SegmentUsage;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -22,10 +23,11 @@ public interface SegmentStore {
   boolean canCompact();
 
   /**
-   * Completes once the segment is durable in the store, so that state may refer to it (K13). By
-   * then this worker's disk and those of the key group's backups have it, unless they are slow.
+   * Writes {@code segments} as one object. Completes once that is durable, so that state may refer
+   * to them (K13). By then the disks of this worker and of each key group's backups have them,
+   * unless they are slow.
    */
-  CompletableFuture<@Nullable Void> writeSegment(SegmentId id, int keyGroup, byte[] bytes);
+  CompletableFuture<@Nullable Void> writeSegments(List<Segment> segments);
 
   CompletableFuture<ColdRecord> readRecord(ColdAddress address);
 

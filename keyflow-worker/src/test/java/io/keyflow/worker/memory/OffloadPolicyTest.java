@@ -84,6 +84,17 @@ class OffloadPolicyTest {
   }
 
   @Test
+  void keepsItsDefaultShareBesideSomewhatLargerBackups() {
+    var policy = new OffloadPolicy(new OffloadSettings(0, 1, false), quota, createAssignment(8, 8));
+    long shareBytes = policy.getLimitBytes();
+
+    quota.getBackupMemory().setBackupBytes(shareBytes * 3 / 2);
+    assertThat(policy.getLimitBytes()).isEqualTo(shareBytes);
+    quota.getBackupMemory().setBackupBytes(2 * shareBytes);
+    assertThat(policy.getLimitBytes()).isLessThan(shareBytes);
+  }
+
+  @Test
   void offloadsOnlyTheExcessAndOnlyFromTasksWithMuchState() {
     OffloadPolicy policy = createPolicy(0);
     OffloadPolicy.Account counters = openAccount(policy, 5, 5);

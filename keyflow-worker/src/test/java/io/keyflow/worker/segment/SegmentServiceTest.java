@@ -9,6 +9,7 @@ import io.keyflow.checkpoint.SegmentDirectory;
 import io.keyflow.protocol.control.WaitCondition;
 import io.keyflow.state.cold.ColdAddress;
 import io.keyflow.state.cold.ColdRecord;
+import io.keyflow.state.cold.Segment;
 import io.keyflow.state.cold.SegmentFormat;
 import io.keyflow.state.cold.SegmentId;
 import io.keyflow.state.cold.SegmentUsage;
@@ -25,6 +26,7 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Named;
@@ -138,7 +140,7 @@ class SegmentServiceTest {
   @Test
   void completesAWriteOnlyAfterItsAnnouncement() {
     List<Runnable> listeners = new ArrayList<>();
-    service.setAnnouncer((_, _, _, listener) -> listeners.add(listener));
+    service.setAnnouncer((_, listener) -> listeners.add(listener));
 
     CompletableFuture<?> write = startWrite(new SegmentId(1, 1));
     runSeconds(1);
@@ -153,7 +155,7 @@ class SegmentServiceTest {
   @Test
   void failsAWriteIfTheStoreIsDownAfterItsAnnouncement() {
     service.setAnnouncer(
-        (_, _, _, listener) -> {
+        (_, listener) -> {
           store.getOutage().activateFor(Duration.ofSeconds(5));
           listener.run();
         });
@@ -183,6 +185,40 @@ class SegmentServiceTest {
   }
 
   @Test
+  void downloadsTheIntactSegmentsOfAPackWithOneRequest() throws IOException {
+    int sizeBytes = createSegment(new SegmentId(1, 1)).length;
+    List<Segment> pack =
+        IntStream.range(0, 10)
+            .mapToObj(index -> new SegmentId(1, 1, index * sizeBytes, 10 * sizeBytes))
+            .map(id -> new Segment(id, 0, createSegment(id)))
+            .toList();
+    var _ = service.writeSegments(pack);
+    runSeconds(1);
+    disk.loseFiles(1);
+    process.killProcess();
+    startService();
+    String name = DIRECTORY.getObjectName(pack.getFirst().id());
+    byte[] stored = sharedStore.readObject(name);
+    stored[5 * sizeBytes] ^= 1;
+    sharedStore.writeObject(name, stored);
+
+    List<SegmentUsage> needed =
+        pack.subList(2, 8).stream()
+            .map(
+                segment ->
+                    new SegmentUsage(
+                        segment.id(), 0, sizeBytes, sizeBytes - SegmentFormat.HEADER_BYTES))
+            .toList();
+    service.prefetchSegments(needed, () -> {});
+    runSeconds(1);
+
+    assertThat(storeReads).containsExactly(name);
+    assertThat(disk.getFileNames()).hasSize(5);
+    disk.loseFiles(1);
+    assertThat(readKey(needed.getLast())).isEqualTo(KEY);
+  }
+
+  @Test
   void keepsFilesAcrossARestartUntilItHasItsState() throws IOException {
     SegmentUsage needed = writeSegment();
     writeSegment();
@@ -198,6 +234,28 @@ class SegmentServiceTest {
 
     assertThat(disk.getFileNames()).containsExactly(SegmentFiles.getName(needed.id()));
     assertThat(storeReads).isEmpty();
+  }
+
+  @Test
+  void deletesASupersededFileOnceLaterCheckpointsAreDurable() {
+    SegmentUsage kept = writeSegment();
+    SegmentUsage superseded = writeSegment();
+    SegmentUsage written = writeSegment();
+    var moved = new SegmentUsage(written.id(), 1, written.sizeBytes(), written.liveBytes());
+    service.setOwnedSegments(List.of(kept, superseded, moved), true);
+    runSeconds(1);
+
+    service.setOwnedSegments(List.of(kept), true);
+    runSeconds(8);
+    assertThat(disk.getFileNames()).hasSize(3);
+    for (int checkpointId = 1; checkpointId <= 5; checkpointId++) {
+      service.setDurableCheckpointId(checkpointId);
+      runSeconds(1);
+    }
+
+    assertThat(disk.getFileNames())
+        .containsExactlyInAnyOrder(
+            SegmentFiles.getName(kept.id()), SegmentFiles.getName(moved.id()));
   }
 
   @Test
@@ -244,7 +302,7 @@ class SegmentServiceTest {
   }
 
   private CompletableFuture<?> startWrite(SegmentId id) {
-    return service.writeSegment(id, 0, createSegment(id));
+    return service.writeSegments(List.of(new Segment(id, 0, createSegment(id))));
   }
 
   private static byte[] createSegment(SegmentId id) {

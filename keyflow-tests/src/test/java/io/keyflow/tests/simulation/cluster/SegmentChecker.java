@@ -1,6 +1,8 @@
 package io.keyflow.tests.simulation.cluster;
 
 import io.keyflow.api.connector.CheckpointStore;
+import io.keyflow.checkpoint.ManifestStore;
+import io.keyflow.coordinator.metadata.MetadataQueries;
 import io.keyflow.state.cold.SegmentFormat;
 import io.micrometer.core.instrument.composite.CompositeMeterRegistry;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
@@ -45,6 +47,19 @@ public record SegmentChecker(SimulatedCluster cluster) {
                     && sumMeter("segment.cached.bytes") >= sumMeter("cold.segment.bytes")
                     && sumMeter("segment.cached.bytes") <= copyCount * computeLimitBytes()
                     && sumStoredBytes() <= computeLimitBytes());
+  }
+
+  /** Returns the number of objects that hold the cold keys of the durable checkpoint. */
+  public int countReferencedObjects() {
+    String name = MetadataQueries.getDurableCheckpoint(cluster.getMetadata()).getManifestName();
+    try {
+      return new ManifestStore(cluster.getStore().createFaultFreeView())
+          .readManifest(name)
+          .getSegments()
+          .getNoncesCount();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 
   public List<String> listStoredSegments() {

@@ -1,6 +1,5 @@
 package io.keyflow.tests.simulation.workload;
 
-import io.keyflow.api.state.StateDescriptor;
 import io.keyflow.api.EventStream;
 import io.keyflow.api.Job;
 import io.keyflow.api.JobBuilder;
@@ -13,6 +12,7 @@ import io.keyflow.api.function.AsyncFunction;
 import io.keyflow.api.function.KeyedContext;
 import io.keyflow.api.function.KeyedFunction;
 import io.keyflow.api.state.MapStateDescriptor;
+import io.keyflow.api.state.StateDescriptor;
 import io.keyflow.api.state.StateReader;
 import io.keyflow.api.state.ValueStateDescriptor;
 import io.keyflow.api.time.EventTime;
@@ -164,8 +164,14 @@ public record CountingJob(
 
   private Stage<OutputEvent> addStage(KeyedStream<InputEvent> input, String name) {
     return input
-        .process(name, new Counter(revision.number(), shape.hasLongLists(), event -> eventHook.accept(name, event)))
-        .withState(shape.hasLongLists() ? new StateDescriptor[] {TOTALS, RECENT, LongLists.ORDINALS} : new StateDescriptor[] {TOTALS, RECENT})
+        .process(
+            name,
+            new Counter(
+                revision.number(), shape.hasLongLists(), event -> eventHook.accept(name, event)))
+        .withState(
+            shape.hasLongLists()
+                ? new StateDescriptor[] {TOTALS, RECENT, LongLists.ORDINALS}
+                : new StateDescriptor[] {TOTALS, RECENT})
         .withTimeToLive(TIME_TO_LIVE)
         .withView(name, Codecs.of(Totals.class), this::readTotals);
   }

@@ -58,7 +58,17 @@ public record JobShape(
   /** Returns a job with event time and the {@link WindowStages}. */
   public static JobShape ofWindows() {
     return new JobShape(
-        false, true, true, false, false, StartingOffsets.earliest(), false, false, true, false, false);
+        false,
+        true,
+        true,
+        false,
+        false,
+        StartingOffsets.earliest(),
+        false,
+        false,
+        true,
+        false,
+        false);
   }
 
   /** Returns this job with a second stage and a sink, both behind the {@link CallService}. */
@@ -80,7 +90,17 @@ public record JobShape(
   /** Returns this job with the {@link LongLists} in its counting stages. */
   public JobShape withLongLists() {
     return new JobShape(
-        hasSecondStage, hasTimers, hasSink, hasTimeouts, hasIndexes, startingOffsets, isBounded, hasSideOutput, hasWindows, hasCalls, true);
+        hasSecondStage,
+        hasTimers,
+        hasSink,
+        hasTimeouts,
+        hasIndexes,
+        startingOffsets,
+        isBounded,
+        hasSideOutput,
+        hasWindows,
+        hasCalls,
+        true);
   }
 
   /** Returns the names of the counting stages, which are also the view names. */

@@ -6,47 +6,54 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import io.keyflow.operators.KeyedOperator;
 import io.keyflow.runtime.Clock;
 import io.keyflow.runtime.Tasklet;
-import io.keyflow.state.cold.CorruptSegmentException;
 import io.keyflow.state.cold.SegmentId;
 import io.keyflow.state.cold.SegmentUsage;
 import io.keyflow.state.store.ColdKeys;
-import io.keyflow.state.store.SegmentBuild;
+import io.keyflow.state.store.PackCompactionPlanner;
 import io.keyflow.worker.memory.OffloadPolicy;
 import io.keyflow.worker.segment.SegmentStore;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.CompletableFuture;
+import java.util.Queue;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
- * Runs the offloads and the compactions of one keyed task, in bounded steps. Each builds one
- * segment: READING (a compaction's input) → COPYING → WRITING → INSTALLING. A failed read or write,
- * a rollback, and the departure of the key group discard it in any phase.
- *
- * <p>Invariant (K13): no stub refers to a segment before the store has it.
+ * Runs the offloads and the compactions of one keyed task, in bounded steps. It collects the
+ * segments of many key groups in one {@link PendingPack}, because each of them is often small.
  *
  * <p>Thread ownership: the keyed task's thread. No method blocks.
  */
 final class SegmentDriver {
-  private static final Logger LOG = LoggerFactory.getLogger(SegmentDriver.class);
   private static final long STEP_NANOS = MILLISECONDS.toNanos(2);
 
-  /**
-   * For all tasks of a stage. A key group's segment is often small, so the throughput comes from
-   * overlapping the writes.
-   */
-  private static final int MAX_PENDING_COUNT = 32;
+  /** For all tasks of a stage. The throughput comes from overlapping the writes. */
+  private static final int MAX_PENDING_COUNT = 16;
 
   private static final int MIN_TASK_PENDING_COUNT = 4;
-  private static final long MAX_PENDING_BYTES = 16 << 20;
+
+  /** Each segment and each input is one call of the disk. */
+  private static final int MAX_PACK_SEGMENT_COUNT = 256;
+
+  private static final int MAX_PACK_INPUT_COUNT = 512;
+
+  /**
+   * The memory that one pack offloads, and likewise the inputs of its compactions. G1 grows the
+   * heap for arrays from 512 KiB on, and most such packs are smaller once they are compressed.
+   */
+  private static final long MAX_BATCH_BYTES = 768 << 10;
+
+  private static final int MIN_PENDING_BATCH_COUNT = 4;
+
   private static final long MAX_OFFLOAD_BYTES = 4 << 20;
   private static final int MAX_COMPACTION_BYTES = 16 << 20;
 
   /** A larger part of a key group makes fewer segments, but includes more recently changed keys. */
-  private static final int HOT_BYTES_PER_OFFLOADED_BYTE = 2;
+  private static final int HOT_BYTES_PER_OFFLOADED_BYTE = 8;
+
+  /** Each segment is a file, so an offload takes up to half of a key group to reach this size. */
+  private static final long MIN_OFFLOAD_BYTES = 16 << 10;
 
   private static final long MEASUREMENT_INTERVAL_NANOS = MILLISECONDS.toNanos(100);
   private static final long COMPACTION_INTERVAL_NANOS = SECONDS.toNanos(1);
@@ -58,34 +65,6 @@ final class SegmentDriver {
 
   private static final long NOT_PAUSED = Long.MAX_VALUE;
 
-  private enum Phase {
-    READING,
-    COPYING,
-    WRITING,
-    INSTALLING,
-    ENDED
-  }
-
-  private static final class PendingSegment {
-    final SegmentBuild build;
-    final List<SegmentUsage> inputs;
-    final long startNanos;
-    long offloadBytes;
-    List<CompletableFuture<byte[]>> reads = List.of();
-    CompletableFuture<?> awaited = CompletableFuture.completedFuture(true);
-    Phase phase = Phase.READING;
-
-    PendingSegment(SegmentBuild build, List<SegmentUsage> inputs, long startNanos) {
-      this.build = build;
-      this.inputs = inputs;
-      this.startNanos = startNanos;
-    }
-
-    boolean isCompaction() {
-      return !inputs.isEmpty();
-    }
-  }
-
   private final LongSupplier nonces;
   private final Runnable wakeUp;
   private final int maxPendingCount;
@@ -94,7 +73,21 @@ final class SegmentDriver {
   private final SegmentStore segments;
   private final Clock clock;
   private final KeyedTaskStatistics statistics;
-  private final List<PendingSegment> pending = new ArrayList<>();
+  private final List<PendingPack> pending = new ArrayList<>();
+
+  /** The inputs of the compactions that free sparse packs, as of the latest listing. */
+  private final Queue<List<SegmentUsage>> packCompactions = new ArrayDeque<>();
+
+  /** The last of {@link #pending}, while it takes further segments. */
+  private @Nullable PendingPack collectingPack;
+
+  /** The memory that {@link #collectingPack} should offload. */
+  private long plannedOffloadBytes;
+
+  // The policy's bounds when that pack was begun.
+  private long maxPendingBytes;
+  private long batchBytes;
+
   private @Nullable OffloadPolicy policy;
   private OffloadPolicy.@Nullable Account account;
   private long pauseUpdateNanos = NOT_PAUSED;
@@ -104,7 +97,6 @@ final class SegmentDriver {
 
   private long nextMeasurementNanos = Long.MIN_VALUE;
   private long nextListingNanos = Long.MIN_VALUE;
-  private boolean wasCompaction;
   private long nextOffloadNanos = Long.MIN_VALUE;
   private long nextCompactionNanos = Long.MIN_VALUE;
 
@@ -148,7 +140,10 @@ final class SegmentDriver {
     long nowNanos = clock.getElapsedNanos();
     if (statistics.getSegments() == null || nowNanos >= nextListingNanos) {
       nextListingNanos = nowNanos + LISTING_INTERVAL_NANOS;
-      statistics.setSegments(coldKeys.listSegments());
+      List<SegmentUsage> listed = coldKeys.listSegments();
+      statistics.setSegments(listed);
+      packCompactions.clear();
+      packCompactions.addAll(PackCompactionPlanner.planCompactions(listed));
     }
   }
 
@@ -173,7 +168,7 @@ final class SegmentDriver {
       return Tasklet.WAIT_FOR_WAKE_UP;
     }
     long nowNanos = clock.getElapsedNanos();
-    boolean hasWork = !pending.isEmpty() && advanceSegments(nowNanos + STEP_NANOS);
+    boolean hasWork = !pending.isEmpty() && advancePacks(nowNanos + STEP_NANOS);
     if (unmeasuredBytes > 0 && nowNanos >= nextMeasurementNanos) {
       nextMeasurementNanos = nowNanos + MEASUREMENT_INTERVAL_NANOS;
       measureState();
@@ -182,10 +177,13 @@ final class SegmentDriver {
     boolean isAboveTarget = policy.isAboveTarget();
     boolean canOffload = isAboveTarget && nowNanos >= nextOffloadNanos && segments.canWrite();
     boolean isStalled =
-        !pending.isEmpty() && nowNanos - pending.getFirst().startNanos > MAX_WRITE_NANOS;
+        !pending.isEmpty() && nowNanos - pending.getFirst().getStartNanos() > MAX_WRITE_NANOS;
     account.setCanOffload(!isAboveTarget || (canOffload && !isStalled));
-    if (!hasWork && mayBegin) {
-      hasWork = tryBeginSegment(canOffload && account.computeExcessBytes() > 0, nowNanos);
+    if (collectingPack == null && mayBegin && pending.size() < maxPendingCount) {
+      beginPack(policy, canOffload && account.computeExcessBytes() > 0, nowNanos);
+    }
+    if (collectingPack != null) {
+      hasWork |= collectSegments(collectingPack, nowNanos);
     }
     if (hasWork) {
       return Tasklet.RUN_AGAIN;
@@ -193,149 +191,143 @@ final class SegmentDriver {
     return unmeasuredBytes > 0 ? MEASUREMENT_INTERVAL_NANOS : Tasklet.WAIT_FOR_WAKE_UP;
   }
 
+  private void beginPack(OffloadPolicy limits, boolean hasExcess, long nowNanos) {
+    if (!hasExcess && statistics.getColdStatistics().segmentCount() == 0) {
+      return;
+    }
+    maxPendingBytes = limits.getMaxPendingBytes();
+    batchBytes = Math.min(MAX_BATCH_BYTES, maxPendingBytes / MIN_PENDING_BATCH_COUNT);
+    boolean needsOffload = hasExcess && sumOffloadBytes() < maxPendingBytes;
+    if (needsOffload || mayCompact(nowNanos)) {
+      plannedOffloadBytes = needsOffload ? batchBytes : 0;
+      var id = new SegmentId(operator.getLastCheckpointId(), nonces.getAsLong());
+      collectingPack = new PendingPack(id, nowNanos, coldKeys, segments, statistics, wakeUp);
+      pending.add(collectingPack);
+    }
+  }
+
+  /** Returns whether the pack has any segment, and so more work. */
+  private boolean collectSegments(PendingPack pack, long nowNanos) {
+    boolean isCollecting;
+    long endNanos = clock.getElapsedNanos() + STEP_NANOS;
+    do {
+      isCollecting =
+          pack.getSegmentCount() < MAX_PACK_SEGMENT_COUNT
+              && (tryAddCompaction(pack, nowNanos) || tryAddOffload(pack, nowNanos));
+    } while (isCollecting && clock.getElapsedNanos() < endNanos);
+    if (!isCollecting) {
+      collectingPack = null;
+      if (pack.getSegmentCount() == 0) {
+        pending.remove(pack);
+      } else {
+        pack.finishCollection();
+      }
+    }
+    updatePendingBytes();
+    return pack.getSegmentCount() > 0;
+  }
+
   /**
    * Compactions come first, or a lasting offload would let the segments multiply. They offload too,
-   * which saves a write to the store.
+   * which saves a file. They leave half of the pack to offloads that the input may wait for.
    */
-  private boolean tryBeginSegment(boolean needsOffload, long nowNanos) {
-    if (pending.size() >= maxPendingCount || sumOffloadBytes() >= MAX_PENDING_BYTES) {
+  private boolean tryAddCompaction(PendingPack pack, long nowNanos) {
+    if (pack.getInputBytes() >= batchBytes
+        || pack.getInputCount() >= MAX_PACK_INPUT_COUNT
+        || (plannedOffloadBytes > 0 && pack.getSegmentCount() >= MAX_PACK_SEGMENT_COUNT / 2)
+        || !mayCompact(nowNanos)) {
       return false;
     }
-    // A paused input adds no garbage, and a compaction's key group may have little to offload.
-    boolean defersCompaction = needsOffload && pauseUpdateNanos != NOT_PAUSED && wasCompaction;
-    List<SegmentUsage> inputs = defersCompaction ? List.of() : planCompaction(nowNanos);
-    wasCompaction = !inputs.isEmpty();
-    if (inputs.isEmpty() && !needsOffload) {
+    List<SegmentUsage> inputs = planCompaction();
+    if (inputs.isEmpty()) {
+      nextCompactionNanos = nowNanos + COMPACTION_INTERVAL_NANOS;
       return false;
     }
-    int keyGroup =
-        inputs.isEmpty() ? coldKeys.selectOffloadKeyGroup() : inputs.getFirst().keyGroup();
-    if (keyGroup == ColdKeys.NO_KEY_GROUP) {
-      nextOffloadNanos = pending.isEmpty() ? nowNanos + RETRY_DELAY_NANOS : nextOffloadNanos;
-      return false;
-    }
-
-    var id = new SegmentId(operator.getLastCheckpointId(), nonces.getAsLong());
-    var segment = new PendingSegment(coldKeys.beginSegment(id, keyGroup), inputs, nowNanos);
-    pending.add(segment);
-    if (needsOffload) {
-      segment.offloadBytes =
-          Math.clamp(
-              coldKeys.getHotBytes(keyGroup) / HOT_BYTES_PER_OFFLOADED_BYTE, 1, MAX_OFFLOAD_BYTES);
-      segment.build.addOldestKeys(segment.offloadBytes, Long.MAX_VALUE);
-      updatePendingBytes();
-    }
-    if (segment.isCompaction()) {
-      segment.reads = inputs.stream().map(segments::readSegment).toList();
-      awaitResult(
-          segment, CompletableFuture.allOf(segment.reads.toArray(CompletableFuture<?>[]::new)));
-    }
+    int keyGroup = inputs.getFirst().keyGroup();
+    pack.addSegment(keyGroup, inputs, computeOffloadBytes(pack, keyGroup));
     return true;
   }
 
-  /** Returns the input of the next compaction, or nothing if none should begin now. */
-  private List<SegmentUsage> planCompaction(long nowNanos) {
-    if (nowNanos < nextCompactionNanos
-        || statistics.getColdStatistics().segmentCount() == 0
-        || !segments.canCompact()) {
-      return List.of();
+  private boolean tryAddOffload(PendingPack pack, long nowNanos) {
+    if (pack.getOffloadBytes() >= plannedOffloadBytes) {
+      return false;
     }
-    int compactionCount = 0;
-    long inputBytes = 0;
-    for (PendingSegment segment : pending) {
-      compactionCount += segment.isCompaction() ? 1 : 0;
-      for (SegmentUsage input : segment.inputs) {
-        inputBytes += input.sizeBytes();
+    int keyGroup = coldKeys.selectOffloadKeyGroup();
+    if (keyGroup == ColdKeys.NO_KEY_GROUP) {
+      if (pending.size() == 1 && pack.getSegmentCount() == 0) {
+        nextOffloadNanos = nowNanos + RETRY_DELAY_NANOS;
       }
+      return false;
     }
-    if (compactionCount >= maxPendingCount / 2 || inputBytes >= MAX_PENDING_BYTES) {
-      return List.of();
-    }
-    List<SegmentUsage> inputs = coldKeys.planCompaction(MAX_COMPACTION_BYTES);
-    if (inputs.isEmpty()) {
-      nextCompactionNanos = nowNanos + COMPACTION_INTERVAL_NANOS;
-    }
-    return inputs;
+    pack.addSegment(keyGroup, List.of(), computeOffloadBytes(pack, keyGroup));
+    return true;
   }
 
-  /** Returns whether a segment can continue without a wait. */
-  private boolean advanceSegments(long endNanos) {
-    boolean hasWork = false;
-    for (PendingSegment segment : pending) {
-      while (!hasWork && segment.phase != Phase.ENDED && segment.awaited.isDone()) {
-        try {
-          advanceSegment(segment);
-        } catch (CorruptSegmentException e) {
-          LOG.warn("Cannot compact key group {}: {}", segment.build.getKeyGroup(), e.getMessage());
-          discardSegment(segment);
-        }
-        hasWork = clock.getElapsedNanos() >= endNanos;
+  private long computeOffloadBytes(PendingPack pack, int keyGroup) {
+    if (pack.getOffloadBytes() >= plannedOffloadBytes) {
+      return 0;
+    }
+    long hotBytes = coldKeys.getHotBytes(keyGroup);
+    return Math.clamp(
+        hotBytes / HOT_BYTES_PER_OFFLOADED_BYTE,
+        Math.clamp(hotBytes / 2, 1, MIN_OFFLOAD_BYTES),
+        MAX_OFFLOAD_BYTES);
+  }
+
+  private boolean mayCompact(long nowNanos) {
+    return nowNanos >= nextCompactionNanos
+        && statistics.getColdStatistics().segmentCount() > 0
+        && segments.canCompact()
+        && pending.stream().mapToLong(PendingPack::getInputBytes).sum() < maxPendingBytes;
+  }
+
+  /** Returns the input of the next compaction, or nothing if none is due. */
+  private List<SegmentUsage> planCompaction() {
+    while (!packCompactions.isEmpty()) {
+      List<SegmentUsage> inputs = packCompactions.remove();
+      if (coldKeys.isIdle(inputs.getFirst().keyGroup())) {
+        return inputs.subList(0, countFittingInputs(inputs, batchBytes));
       }
     }
-    if (pending.removeIf(segment -> segment.phase == Phase.ENDED)) {
+    return coldKeys.planCompaction(MAX_COMPACTION_BYTES);
+  }
+
+  private static int countFittingInputs(List<SegmentUsage> inputs, long maxBytes) {
+    int count = 0;
+    for (long sumBytes = 0; count < inputs.size() && sumBytes < maxBytes; count++) {
+      sumBytes += inputs.get(count).sizeBytes();
+    }
+    return count;
+  }
+
+  /** Returns whether a pack can continue without a wait. */
+  private boolean advancePacks(long endNanos) {
+    boolean hasWork = false;
+    for (PendingPack pack : pending) {
+      while (!hasWork && pack.canAdvance()) {
+        pack.advance();
+        hasWork = clock.getElapsedNanos() >= endNanos;
+      }
+      if (pack.isEnded()) {
+        recordEnd(pack);
+      }
+    }
+    if (pending.removeIf(PendingPack::isEnded)) {
       updatePendingBytes();
     }
     return hasWork;
   }
 
-  private void advanceSegment(PendingSegment segment) {
-    if (segment.build.isDiscarded()) {
-      segment.phase = Phase.ENDED;
-      return;
+  private void recordEnd(PendingPack pack) {
+    long retryNanos = clock.getElapsedNanos() + RETRY_DELAY_NANOS;
+    if (pack.hasFailedRead() || pack.hasFailedWrite()) {
+      nextCompactionNanos = retryNanos;
     }
-    if (segment.awaited.isCompletedExceptionally()) {
-      discardSegment(segment);
-      return;
+    if (pack.hasFailedWrite()) {
+      nextOffloadNanos = retryNanos;
+    } else {
+      unmeasuredBytes += Math.max(1, pack.getOffloadBytes());
     }
-    switch (segment.phase) {
-      case READING -> {
-        for (int index = 0; index < segment.inputs.size(); index++) {
-          segment.build.addSegment(segment.inputs.get(index).id(), segment.reads.get(index).join());
-        }
-        segment.reads = List.of();
-        segment.phase = Phase.COPYING;
-      }
-      case COPYING -> {
-        if (!segment.build.continueCopy()) {
-          writeSegment(segment);
-        }
-      }
-      case WRITING -> segment.phase = Phase.INSTALLING;
-      case INSTALLING -> {
-        if (!segment.build.continueInstall()) {
-          unmeasuredBytes += Math.max(1, segment.offloadBytes);
-          segment.phase = Phase.ENDED;
-        }
-      }
-      case ENDED ->
-          throw new IllegalStateException("Segment " + segment.build.getId() + " has ended");
-    }
-  }
-
-  private void writeSegment(PendingSegment segment) {
-    byte[] bytes = segment.build.finishCopy();
-    if (bytes == null) {
-      segment.phase = Phase.ENDED;
-      return;
-    }
-    statistics.addSegmentBytes(bytes.length, segment.isCompaction());
-    segment.phase = Phase.WRITING;
-    awaitResult(
-        segment, segments.writeSegment(segment.build.getId(), segment.build.getKeyGroup(), bytes));
-  }
-
-  private void discardSegment(PendingSegment segment) {
-    segment.build.discard();
-    segment.phase = Phase.ENDED;
-    nextCompactionNanos = clock.getElapsedNanos() + RETRY_DELAY_NANOS;
-    if (!segment.isCompaction()) {
-      nextOffloadNanos = nextCompactionNanos;
-    }
-  }
-
-  private void awaitResult(PendingSegment segment, CompletableFuture<?> result) {
-    segment.awaited = result;
-    var _ = result.whenComplete((_, _) -> wakeUp.run());
   }
 
   private void updatePendingBytes() {
@@ -346,8 +338,8 @@ final class SegmentDriver {
 
   private long sumOffloadBytes() {
     long sumBytes = 0;
-    for (PendingSegment segment : pending) {
-      sumBytes += segment.offloadBytes;
+    for (PendingPack pack : pending) {
+      sumBytes += pack.getOffloadBytes();
     }
     return sumBytes;
   }
