@@ -1,5 +1,7 @@
 package io.keyflow.state.store;
 
+import static io.keyflow.state.cold.SegmentUsage.MAX_GARBAGE_SHARE;
+
 import io.keyflow.state.cold.SegmentFormat;
 import io.keyflow.state.cold.SegmentUsage;
 import io.keyflow.state.table.StubTable;
@@ -16,7 +18,6 @@ import java.util.List;
  * </ul>
  */
 final class SegmentCompactionPlanner {
-  static final double MAX_GARBAGE_SHARE = 0.4;
   private static final int MERGE_COUNT = 8;
 
   /** All segments that are smaller than this are in the lowest tier. */

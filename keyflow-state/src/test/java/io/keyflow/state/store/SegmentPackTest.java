@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.keyflow.state.cold.CorruptSegmentException;
+import io.keyflow.state.cold.PackCompactionPlanner;
 import io.keyflow.state.cold.Segment;
 import io.keyflow.state.cold.SegmentFormat;
 import io.keyflow.state.cold.SegmentId;

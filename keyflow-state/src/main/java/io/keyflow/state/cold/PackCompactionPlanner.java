@@ -1,8 +1,5 @@
-package io.keyflow.state.store;
+package io.keyflow.state.cold;
 
-import io.keyflow.state.cold.SegmentFormat;
-import io.keyflow.state.cold.SegmentId;
-import io.keyflow.state.cold.SegmentUsage;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
@@ -36,11 +33,11 @@ public final class PackCompactionPlanner {
     List<StoredObject> objects = groupByObject(segments);
     long sizeBytes = objects.stream().mapToLong(object -> object.sizeBytes).sum();
     long liveBytes = objects.stream().mapToLong(object -> object.liveBytes).sum();
-    double maxSizeBytes = liveBytes / (1 - SegmentCompactionPlanner.MAX_GARBAGE_SHARE);
+    double maxSizeBytes = liveBytes / (1 - SegmentUsage.MAX_GARBAGE_SHARE);
     objects.removeIf(
         object ->
             !object.segments.getFirst().id().isPacked()
-                || object.getGarbageShare() <= SegmentCompactionPlanner.MAX_GARBAGE_SHARE);
+                || object.getGarbageShare() <= SegmentUsage.MAX_GARBAGE_SHARE);
     objects.sort(Comparator.comparingDouble(StoredObject::getGarbageShare).reversed());
     Map<Integer, List<SegmentUsage>> inputsByKeyGroup = new LinkedHashMap<>();
     for (int index = 0; index < objects.size() && sizeBytes > maxSizeBytes; index++) {
