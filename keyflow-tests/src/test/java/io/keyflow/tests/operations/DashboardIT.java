@@ -32,7 +32,7 @@ class DashboardIT {
     runKeyflow("local", "start", "--dir", directory, "--workers=3", "--secure").assertSuccess();
     try (LocalCluster cluster = LocalCluster.open(directory)) {
       runKeyflow("produce", "--dir", directory, scans).assertSuccess();
-      runBrowserTests("dashboard.test.js", cluster);
+      runBrowserTests("dashboard.test.js", cluster.getDirectory());
     }
   }
 
@@ -48,15 +48,18 @@ class DashboardIT {
             "--job-class=" + SlowStageJob.class.getName(),
             "--job-jar=" + CounterCluster.writeJobJar(directory, SlowStageJob.class))
         .assertSuccess();
-    try (LocalCluster cluster = LocalCluster.open(directory)) {
-      runBrowserTests("dashboard-incidents.test.js", cluster);
+    try {
+      runBrowserTests("dashboard-incidents.test.js", directory);
+    } finally {
+      // A test restarts a worker, which a LocalCluster opened before that would not stop.
+      runKeyflow("local", "stop", "--dir", directory).assertSuccess();
     }
   }
 
-  private static void runBrowserTests(String fileName, LocalCluster cluster) throws Exception {
+  private static void runBrowserTests(String fileName, Path clusterDirectory) throws Exception {
     var builder = new ProcessBuilder("node", "--test-reporter=tap", "src/test/node/" + fileName);
     Map<String, String> environment = builder.environment();
-    environment.put("CLUSTER_DIRECTORY", cluster.getDirectory().toString());
+    environment.put("CLUSTER_DIRECTORY", clusterDirectory.toString());
     environment.put("KEYFLOW", KeyflowProgram.createProcessBuilder().command().getFirst());
     environment.put("MARKUP_KEY", MARKUP_KEY);
 
