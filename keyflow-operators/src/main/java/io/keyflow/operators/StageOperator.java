@@ -1,6 +1,7 @@
 package io.keyflow.operators;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
 
 import io.keyflow.api.evolution.StageSchema;
 import io.keyflow.api.graph.StageNode;
@@ -9,7 +10,6 @@ import io.keyflow.api.time.TimeDomain;
 import io.keyflow.operators.call.CallGuard;
 import io.keyflow.operators.call.CallTimeoutException;
 import io.keyflow.operators.call.FunctionCaller;
-import io.keyflow.operators.call.FunctionContext;
 import io.keyflow.operators.call.StateSlots;
 import io.keyflow.operators.call.TimerLoopDetector;
 import io.keyflow.operators.held.HeldEvents;
@@ -31,25 +31,18 @@ import io.keyflow.state.store.ColdKeys;
 import io.keyflow.state.store.GroupedKey;
 import io.keyflow.state.store.KeyTransaction;
 import io.keyflow.state.store.KeyedStore;
-import java.util.ArrayList;
 import java.util.List;
-import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Runs each record and each timer of a stage in a transaction of its store, and passes those that
- * fail or whose key is held to {@link HeldKeys}.
+ * Runs each record of a stage in a transaction of its store, after the due timers of its key. It
+ * passes those that fail, await an asynchronous call or have a held key to {@link HeldKeys}.
  *
  * <p>Thread ownership: see {@link KeyedOperator}.
  */
 public final class StageOperator<O> implements KeyedOperator {
-  private static final int MAX_TIMERS_PER_CALL = 1024;
-
-  /** A periodic timer whose call takes longer than its period is always due. */
-  private static final int MAX_PROCESSING_TIMERS_PER_RECORD = 64;
-
   private static final int MAX_REQUESTED_CHUNK_COUNT = 32;
 
   private final StageNode<O> stage;
@@ -58,25 +51,20 @@ public final class StageOperator<O> implements KeyedOperator {
   private final KeyedStore store;
   private final HeldKeys<O> heldKeys;
   private final StageIndexes indexes;
-  private final @Nullable MapLookahead mapLookahead;
-  private final int[] keyHashes = new int[KeyedStore.PREFETCH_BATCH_SIZE];
+  private final RecordPrefetcher prefetcher;
+  private final TimerRunner timers;
   private final TimerLoopDetector timerLoops = new TimerLoopDetector();
 
   private FunctionCaller<O> caller;
   private Consumer<ColdAddress> coldKeyListener = _ -> {};
   private boolean isOutputIdle;
-  private long watermark = Long.MIN_VALUE;
   private long inputEndMillis = EventTime.FINAL_WATERMARK;
   private long processingTime;
-  private long dueMillis;
   private long jobTimeMillis = Long.MIN_VALUE;
 
   // What is being processed, for the thread that takes over from an abandoned call.
   private byte @Nullable [] currentBatch;
   private int currentRecordStart;
-  private boolean isInTimer;
-  private boolean isEventTimeTimer;
-  private long currentTimerTimestamp;
 
   StageOperator(
       StageNode<O> stage,
@@ -89,10 +77,11 @@ public final class StageOperator<O> implements KeyedOperator {
     this.stage = stage;
     this.slots = slots;
     this.store = store;
+    timers = new TimerRunner(this, store);
     inputs = new InputMatcher(stage, jobFingerprint);
     caller = new FunctionCaller<>(stage, slots, inputs, store, output, guard, timerLoops);
     resetCaller(null);
-    mapLookahead = MapLookahead.createIfNeeded(stage, slots, store);
+    prefetcher = new RecordPrefetcher(stage, slots, store);
     heldKeys = new HeldKeys<>(stage, this, store, jobFingerprint);
     indexes = new StageIndexes(stage, schema, this, store, jobFingerprint);
   }
@@ -127,39 +116,12 @@ public final class StageOperator<O> implements KeyedOperator {
 
   @Override
   public int visitColdKeys(byte[] batch, int start, int end, Predicate<ColdAddress> visitor) {
-    int position = start;
-    while (position < end) {
-      int recordCount = prefetchRootEntries(batch, position, end);
-      for (int index = 0; index < recordCount; index++) {
-        ColdAddress address =
-            store
-                .getColdKeys()
-                .findColdKey(
-                    RecordLayout.getKeyGroup(batch, position),
-                    batch,
-                    position + RecordLayout.HEADER_BYTES,
-                    RecordLayout.getKeyLength(batch, position),
-                    keyHashes[index]);
-        if (address != null && !visitor.test(address)) {
-          return position;
-        }
-        position += RecordLayout.getRecordSize(batch, position);
-      }
-    }
-    return position;
+    return prefetcher.visitColdKeys(batch, start, end, visitor);
   }
 
   @Override
   public List<ColdAddress> listColdTimerKeys(int maxCount) {
-    ColdKeys coldKeys = store.getColdKeys();
-    var addresses =
-        new ArrayList<>(
-            coldKeys.listColdTimerKeys(
-                FunctionContext.getDomainId(TimeDomain.EVENT_TIME), watermark, maxCount));
-    addresses.addAll(
-        coldKeys.listColdTimerKeys(
-            FunctionContext.getDomainId(TimeDomain.PROCESSING_TIME), dueMillis, maxCount));
-    return addresses;
+    return timers.listColdTimerKeys(maxCount);
   }
 
   /** Returns whether a transaction can use {@code key}. Otherwise requests its load (K11). */
@@ -211,36 +173,35 @@ public final class StageOperator<O> implements KeyedOperator {
     resetCaller(null);
     byte[] batch = currentBatch;
     currentBatch = null;
-    boolean wasInTimer = isInTimer;
-    isInTimer = false;
+    HeldItem.Timer timer = timers.takeAbandonedTimer();
     if (heldKeys.failCallInProgress(failure)) {
       return -1;
     }
     var key = new GroupedKey(abandoned.getKeyGroup(), abandoned.getKey());
-    if (batch != null && !wasInTimer) {
+    if (batch != null && timer == null) {
       heldKeys.holdKey(key, heldKeys.copyEvent(batch, currentRecordStart), failure);
       return currentRecordStart + RecordLayout.getRecordSize(batch, currentRecordStart);
     }
     if (!indexes.failCallInProgress(key.text(), failure)) {
-      TimeDomain domain = isEventTimeTimer ? TimeDomain.EVENT_TIME : TimeDomain.PROCESSING_TIME;
-      heldKeys.holdKey(key, new HeldItem.Timer(domain, currentTimerTimestamp), failure);
+      heldKeys.holdKey(key, requireNonNull(timer), failure);
     }
     return batch == null ? -1 : currentRecordStart;
   }
 
   private int processRecords(byte[] batch, int start, int end) {
-    boolean hasDueTimers = findDueDomain() != null;
+    boolean hasDueTimers = timers.hasDueTimers();
     int position = start;
     while (position < end) {
-      int recordCount = prefetchRecords(batch, position, end);
+      int recordCount = prefetcher.prefetchRecords(batch, position, end);
       for (int index = 0; index < recordCount; index++) {
+        currentRecordStart = position;
         if (caller.getOutput().isFull()
-            || (hasDueTimers && !fireTimersBeforeRecord(batch, position))
+            || (hasDueTimers && !timers.fireTimersBeforeRecord(batch, position))
             || !tryProcessRecord(batch, position, index)) {
           return position;
         }
-        if (mapLookahead != null && index == 0) {
-          mapLookahead.observeRecord(batch, position);
+        if (index == 0) {
+          prefetcher.observeRecord(batch, position);
         }
         position += RecordLayout.getRecordSize(batch, position);
       }
@@ -250,8 +211,8 @@ public final class StageOperator<O> implements KeyedOperator {
 
   @Override
   public void advanceWatermark(long watermarkMillis) {
-    watermark = Math.max(watermark, watermarkMillis);
-    caller.getContext().setWatermark(watermark);
+    timers.setWatermark(Math.max(timers.getWatermark(), watermarkMillis));
+    caller.getContext().setWatermark(timers.getWatermark());
   }
 
   @Override
@@ -284,36 +245,28 @@ public final class StageOperator<O> implements KeyedOperator {
   @Override
   public void advanceProcessingTime(long timeMillis, long newDueMillis) {
     processingTime = timeMillis;
-    dueMillis = newDueMillis;
+    timers.setDueMillis(newDueMillis);
     caller.getContext().setProcessingTime(timeMillis);
   }
 
   @Override
   public boolean fireTimers() {
-    return fireTimers(MAX_TIMERS_PER_CALL);
+    return fireTimers(TimerRunner.MAX_TIMERS_PER_CALL);
   }
 
   @Override
   public boolean fireTimers(int maxCount) {
-    for (int firedCount = 0; ; firedCount++) {
-      TimeDomain domain = findDueDomain();
-      if (domain == null) {
-        return true;
-      }
-      if (firedCount == maxCount || caller.getOutput().isFull() || !tryFireFirstTimer(domain)) {
-        return false;
-      }
-    }
+    return timers.fireTimers(maxCount);
   }
 
   @Override
   public long getNextProcessingTimerMillis() {
-    return getFirstTimerTimestamp(TimeDomain.PROCESSING_TIME);
+    return timers.getFirstTimerTimestamp(TimeDomain.PROCESSING_TIME);
   }
 
   @Override
   public long getNextEventTimerMillis() {
-    return getFirstTimerTimestamp(TimeDomain.EVENT_TIME);
+    return timers.getFirstTimerTimestamp(TimeDomain.EVENT_TIME);
   }
 
   @Override
@@ -349,7 +302,7 @@ public final class StageOperator<O> implements KeyedOperator {
 
   @Override
   public boolean rollBack(long checkpointId, long durableCheckpointId) {
-    watermark = Long.MIN_VALUE;
+    timers.setWatermark(Long.MIN_VALUE);
     timerLoops.clear();
 
     heldKeys.discardCalls();
@@ -434,40 +387,6 @@ public final class StageOperator<O> implements KeyedOperator {
     return store;
   }
 
-  /** Hashes and prefetches the keys of the next records, and returns how many there are. */
-  private int prefetchRecords(byte[] batch, int start, int end) {
-    int recordCount = 0;
-    for (int position = start; position < end && recordCount < keyHashes.length; ) {
-      int recordSize = RecordLayout.getRecordSize(batch, position);
-      int keyLength = RecordLayout.getKeyLength(batch, position);
-      Objects.checkFromToIndex(RecordLayout.HEADER_BYTES + keyLength, recordSize, end - position);
-      int keyHash = store.computeKeyHash(batch, position + RecordLayout.HEADER_BYTES, keyLength);
-      store.addPrefetchKey(RecordLayout.getKeyGroup(batch, position), keyHash);
-      keyHashes[recordCount++] = keyHash;
-      position += recordSize;
-    }
-    store.prefetchKeys();
-    if (mapLookahead != null) {
-      mapLookahead.prefetchEntries(batch, start, recordCount, keyHashes);
-    }
-    return recordCount;
-  }
-
-  /** Like {@link #prefetchRecords}, for the look-ahead, whose key groups may be missing. */
-  private int prefetchRootEntries(byte[] batch, int start, int end) {
-    ColdKeys coldKeys = store.getColdKeys();
-    int recordCount = 0;
-    for (int position = start; position < end && recordCount < keyHashes.length; ) {
-      int keyLength = RecordLayout.getKeyLength(batch, position);
-      int keyHash = store.computeKeyHash(batch, position + RecordLayout.HEADER_BYTES, keyLength);
-      coldKeys.addPrefetchKey(RecordLayout.getKeyGroup(batch, position), keyHash);
-      keyHashes[recordCount++] = keyHash;
-      position += RecordLayout.getRecordSize(batch, position);
-    }
-    coldKeys.prefetchKeys();
-    return recordCount;
-  }
-
   /** Returns false, and changes nothing, if the record's key is cold. */
   private boolean tryProcessRecord(byte[] batch, int start, int keyIndex) {
     int keyOffset = start + RecordLayout.HEADER_BYTES;
@@ -480,20 +399,19 @@ public final class StageOperator<O> implements KeyedOperator {
         batch,
         keyOffset,
         keyLength,
-        keyHashes[keyIndex],
+        prefetcher.getKeyHash(keyIndex),
         store.getProbeHint(keyIndex));
     if (heldKeys.isStageAsync()) {
       heldKeys.addPendingEvent(getCurrentKey(), caller.getTransaction().isKeyHeld(), batch, start);
       return true;
     }
     if (caller.getTransaction().isKeyHeld()) {
-      heldKeys.appendItem(getCurrentKey(), heldKeys.copyEvent(batch, start));
+      appendToCurrentKey(heldKeys.copyEvent(batch, start));
       return true;
     }
     if (requestMissingState()) {
       return false;
     }
-    currentRecordStart = start;
     Throwable failure =
         caller.processEvent(
             RecordLayout.getInputIndex(batch, start), batch, keyOffset + keyLength, payloadLength);
@@ -512,104 +430,18 @@ public final class StageOperator<O> implements KeyedOperator {
     metadata.advanceSourceTimestamp(jobTimeMillis);
   }
 
-  /** Fires the due timers of a record's key. Returns false if the record must wait for more. */
-  private boolean fireTimersBeforeRecord(byte[] batch, int start) {
-    currentRecordStart = start;
-    var key =
-        new GroupedKey(
-            RecordLayout.getKeyGroup(batch, start),
-            new String(
-                batch,
-                start + RecordLayout.HEADER_BYTES,
-                RecordLayout.getKeyLength(batch, start),
-                UTF_8));
-    for (int firedCount = 0; firedCount < MAX_TIMERS_PER_CALL; firedCount++) {
-      long maxMillis = firedCount < MAX_PROCESSING_TIMERS_PER_RECORD ? dueMillis : Long.MIN_VALUE;
-      if (!fireDueTimer(key, maxMillis)) {
-        return true; // If the key is cold, its record stops too.
-      }
-    }
-    return false;
-  }
-
   /** Moves the due timers of a held key to its held items. */
   public void holdDueTimers(GroupedKey key) {
-    boolean hasHeldTimer;
-    do {
-      hasHeldTimer = fireDueTimer(key, dueMillis);
-    } while (hasHeldTimer);
+    timers.holdDueTimers(key);
   }
 
-  /** No processing-time timer is due if {@code processingMillis} is {@code Long.MIN_VALUE}. */
-  private boolean fireDueTimer(GroupedKey key, long processingMillis) {
-    return fireDueTimer(key, TimeDomain.EVENT_TIME, watermark)
-        || (processingMillis != Long.MIN_VALUE
-            && fireDueTimer(key, TimeDomain.PROCESSING_TIME, processingMillis));
+  /** Queues {@code item} behind the others of the open transaction's key, which is held. */
+  void appendToCurrentKey(HeldItem item) {
+    heldKeys.appendItem(getCurrentKey(), item);
   }
 
-  /**
-   * Fires or holds the key's earliest timer of {@code domain}. Returns false if none is due, or the
-   * key is cold.
-   */
-  private boolean fireDueTimer(GroupedKey key, TimeDomain domain, long maxTimestamp) {
-    long timestamp =
-        store.beginTimerTransaction(key, FunctionContext.getDomainId(domain), maxTimestamp);
-    return timestamp != KeyedStore.NO_TIMER && tryFireCurrentTimer(domain, timestamp);
-  }
-
-  private @Nullable TimeDomain findDueDomain() {
-    if (isDue(getFirstTimerTimestamp(TimeDomain.EVENT_TIME), watermark)) {
-      return TimeDomain.EVENT_TIME;
-    }
-    return dueMillis != Long.MIN_VALUE && isDue(getNextProcessingTimerMillis(), dueMillis)
-        ? TimeDomain.PROCESSING_TIME
-        : null;
-  }
-
-  private static boolean isDue(long timerTimestamp, long now) {
-    return timerTimestamp <= now && timerTimestamp != KeyedStore.NO_TIMER;
-  }
-
-  private long getFirstTimerTimestamp(TimeDomain domain) {
-    return store.getFirstTimerTimestamp(FunctionContext.getDomainId(domain));
-  }
-
-  private boolean tryFireFirstTimer(TimeDomain domain) {
-    long timestamp = getFirstTimerTimestamp(domain);
-    store.beginTimerTransaction(FunctionContext.getDomainId(domain));
-    return tryFireCurrentTimer(domain, timestamp);
-  }
-
-  /** Fires or holds the timer that the open transaction deletes, unless its key is cold. */
-  private boolean tryFireCurrentTimer(TimeDomain domain, long timestamp) {
-    if (caller.getTransaction().isKeyHeld()) {
-      heldKeys.appendItem(getCurrentKey(), new HeldItem.Timer(domain, timestamp));
-      return true;
-    }
-    if (requestMissingState()) {
-      return false;
-    }
-    isEventTimeTimer = domain == TimeDomain.EVENT_TIME;
-    currentTimerTimestamp = timestamp;
-    isInTimer = true;
-    Throwable failure =
-        caller.fireTimer(domain, timestamp, Math.max(jobTimeMillis, store.getSourceTime()));
-    isInTimer = false;
-    if (caller
-        .getContext()
-        .finishTimerCall(failure != null && !FunctionCaller.needsReplacementAfter(failure))) {
-      return true; // The timer remains, and fires next.
-    }
-    if (failure != null) {
-      if (requestMissingState()) {
-        return false;
-      }
-      holdCurrentKey(new HeldItem.Timer(domain, timestamp), failure);
-    }
-    return true;
-  }
-
-  private void holdCurrentKey(HeldItem item, Throwable failure) {
+  /** Holds the open transaction's key, because the call for {@code item} has failed. */
+  void holdCurrentKey(HeldItem item, Throwable failure) {
     GroupedKey key = getCurrentKey();
     resetCaller(failure);
     heldKeys.holdKey(key, item, failure);
@@ -636,7 +468,8 @@ public final class StageOperator<O> implements KeyedOperator {
   }
 
   public HeldItem.Clocks getClocks(int keyGroup) {
-    return new HeldItem.Clocks(watermark, store.getSourceTime(keyGroup), dueMillis);
+    return new HeldItem.Clocks(
+        timers.getWatermark(), store.getSourceTime(keyGroup), timers.getDueMillis());
   }
 
   /**
@@ -651,7 +484,7 @@ public final class StageOperator<O> implements KeyedOperator {
     }
     caller.setOutputIdle(isOutputIdle);
 
-    caller.getContext().setWatermark(watermark);
+    caller.getContext().setWatermark(timers.getWatermark());
     caller.getContext().setInputEnd(inputEndMillis);
     caller.getContext().setProcessingTime(processingTime);
   }

@@ -1,23 +1,18 @@
 package io.keyflow.operators.held;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import io.keyflow.api.graph.StageNode;
-import io.keyflow.api.graph.TimerChain;
 import io.keyflow.api.time.TimeDomain;
 import io.keyflow.operators.StageOperator;
-import io.keyflow.operators.async.AsyncCall;
 import io.keyflow.operators.async.AsyncCalls;
 import io.keyflow.operators.async.CallScheduler;
-import io.keyflow.operators.call.FunctionCaller;
 import io.keyflow.operators.call.FunctionContext;
 import io.keyflow.operators.record.KeyedFunctionException;
 import io.keyflow.operators.record.OperatorOutput;
 import io.keyflow.operators.record.RecordMetadata;
 import io.keyflow.operators.record.RecordOrigin;
-import io.keyflow.operators.record.RejectedEvent;
 import io.keyflow.operators.record.ResubmittedOffsets;
 import io.keyflow.state.store.ColdKeyException;
 import io.keyflow.state.store.GroupedKey;
@@ -65,6 +60,7 @@ public final class HeldKeys<O> implements HeldEvents {
   private final NavigableMap<String, GroupedKey> keysByFailedItemId = new TreeMap<>();
   private final PendingEvents<O> pending;
   private final CallScheduler<O> asyncCalls;
+  private final HeldItemRunner<O> runner;
 
   /** The key groups that have left since the indexes were built. */
   private final BitSet removedKeyGroups = new BitSet();
@@ -88,6 +84,7 @@ public final class HeldKeys<O> implements HeldEvents {
     storage = new HeldKeyStorage(store, converter.getInputSchemas());
     pending = new PendingEvents<>(stage, operator, storage, converter, schedule::markReady);
     asyncCalls = pending.getCalls();
+    runner = new HeldItemRunner<>(stage, operator, store, storage, converter, pending);
   }
 
   public void invalidateIndexes() {
@@ -175,7 +172,7 @@ public final class HeldKeys<O> implements HeldEvents {
     HeldKey header = createHeader(key, item);
     recordFailure(key, header, item, failure);
     if (stage.failurePolicy().rejectsAfter(header.failureCount)) {
-      writeRejection(key, header, item);
+      runner.writeRejection(key, header, item);
       return;
     }
     storage.storeItem(key, header, item);
@@ -244,7 +241,7 @@ public final class HeldKeys<O> implements HeldEvents {
       return Outcome.PROGRESS;
     }
     if (header.isFailedItemRejected) {
-      writeRejection(key, header, item);
+      runner.writeRejection(key, header, item);
       return resolveItem(key, header, item);
     }
     if (isStageAsync()
@@ -255,7 +252,7 @@ public final class HeldKeys<O> implements HeldEvents {
     if (operator.tryLoadKey(key)) {
       Call started = new Call(key, header, item);
       call = started;
-      Throwable failure = callFunction(started, clocks);
+      Throwable failure = runner.callFunction(key, header, item, clocks);
       if (!(failure instanceof ColdKeyException) || !operator.requestMissingState()) {
         return finishCall(started, failure);
       }
@@ -377,7 +374,7 @@ public final class HeldKeys<O> implements HeldEvents {
     indexBurstKeys(Integer.MAX_VALUE);
     return keysByFailedItemId.tailMap(afterId, false).values().stream()
         .limit(limit)
-        .map(this::describeFailedItem)
+        .map(runner::describeFailedItem)
         .toList();
   }
 
@@ -440,48 +437,6 @@ public final class HeldKeys<O> implements HeldEvents {
     return key != null;
   }
 
-  private @Nullable Throwable callFunction(Call started, HeldItem.Clocks clocks) {
-    FunctionCaller<O> caller = operator.getCaller();
-    HeldKey header = started.header();
-    caller.getContext().setWatermark(clocks.watermark());
-    if (header.failureCount > 0) {
-      caller.getGuard().markNextCallAsRetry();
-    }
-    return switch (started.item()) {
-      case HeldItem.Timer(TimeDomain domain, long timestamp) -> {
-        store.beginHeldTransaction(started.key(), header.sourceTime);
-        caller.getTransaction().deleteTimer(FunctionContext.getDomainId(domain), timestamp);
-        // The timer may have become due at any time since the failure.
-        yield caller.fireTimer(
-            domain, timestamp, Math.max(header.sourceTime, operator.getJobTimeMillis()));
-      }
-      case HeldItem.Event event when isStageAsync() -> {
-        AsyncCall<O> finished = requireNonNull(asyncCalls.findFinishedCall(started.key()));
-        O result = finished.getResult();
-        if (result == null) {
-          yield finished.getFailure();
-        }
-        converter.setMetadata(event, caller.getMetadata());
-        yield caller.emitResult(result);
-      }
-      case HeldItem.Event event -> {
-        header.sourceTime = clocks.sourceTime();
-        converter.setMetadata(event, caller.getMetadata());
-        byte[] payload;
-        int inputIndex;
-        try {
-          inputIndex = converter.findInputIndex(event);
-          payload = event.convertPayload(converter.getInputSchemas().get(inputIndex));
-        } catch (RuntimeException e) {
-          yield e;
-        }
-        store.beginHeldTransaction(started.key(), header.sourceTime);
-        caller.getMetadata().setInputIndex(inputIndex);
-        yield caller.processEvent(inputIndex, payload, 0, payload.length);
-      }
-    };
-  }
-
   private Outcome finishCall(Call finished, @Nullable Throwable failure) {
     call = null;
     operator.resetCaller(failure);
@@ -496,7 +451,7 @@ public final class HeldKeys<O> implements HeldEvents {
     long rejectionEnd = header.rejectionEndSequence + (item instanceof HeldItem.Timer ? 1 : 0);
     if (header.firstSequence < rejectionEnd
         || stage.failurePolicy().rejectsAfter(header.failureCount)) {
-      writeRejection(key, header, item);
+      runner.writeRejection(key, header, item);
       return resolveItem(key, header, item);
     }
     asyncCalls.discardCalls(key);
@@ -566,55 +521,6 @@ public final class HeldKeys<O> implements HeldEvents {
         abandonedItemIds.removeFirst();
       }
     }
-  }
-
-  private void writeRejection(GroupedKey key, HeldKey header, HeldItem item) {
-    getOutput().beginOutput();
-    switch (item) {
-      case HeldItem.Event event -> {
-        var metadata = new RecordMetadata();
-        converter.setMetadata(event, metadata);
-        getOutput()
-            .rejectEvent(
-                key.text(),
-                new RejectedEvent(
-                    converter.renderEvent(header, event),
-                    event.payload(),
-                    event.schema(),
-                    event.inputNames()),
-                header.cause,
-                metadata);
-      }
-      case HeldItem.Timer timer -> {
-        storage.deleteTimer(key, timer);
-        if (stage.timerFunction() instanceof TimerChain
-            && !TimerChain.isMarker(timer.timestamp())) {
-          storage.registerMarker(key, timer);
-        }
-        operator.getTimerLoops().removeKey(key.text());
-        getOutput().rejectTimer(key.text(), timer.domain(), timer.timestamp(), header.cause);
-      }
-    }
-    getOutput().commitOutput();
-  }
-
-  private HeldEventDescription describeFailedItem(GroupedKey key) {
-    HeldKey header = storage.readHeader(key);
-    HeldItem.Timer timer = header.failedTimer;
-    HeldItem.Event event = timer == null ? storage.readFirstEvent(key, header) : null;
-    return new HeldEventDescription(
-        header.id,
-        stage.name(),
-        key.text(),
-        event == null ? null : event.origin(),
-        event == null ? 0 : ResubmittedOffsets.removeMark(event.sourceOffset()),
-        header.cause,
-        timer == null
-            ? new String(converter.renderEvent(header, requireNonNull(event)), UTF_8)
-            : OperatorOutput.describeTimer(timer.domain(), timer.timestamp()),
-        header.firstFailureMillis,
-        header.failureCount,
-        storage.countItems(key, header));
   }
 
   private OperatorOutput<O> getOutput() {

@@ -64,7 +64,8 @@ public final class HeldEventMessages {
           if (remainingIds.remove(id)) {
             matches.add(HeldEvent.newBuilder().setId(id).build());
           }
-        });
+        },
+        (_, _) -> {}); // An event that only awaits its asynchronous call is behind no failure.
     return matches;
   }
 
