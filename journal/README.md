@@ -32,6 +32,8 @@ Design decisions with their measurements and failed options. [docs/](../docs/arc
 | | [archive-benchmark](archive-benchmark.md) | A workload whose parcels are created, delivered and expired, and its oracle |
 | | [restart](restart.md) | Restarts and fallbacks: waiting for workers, and reads from the store |
 | Jobs | [job-api](job-api.md) | Windows, watermarks, the Kafka sink, the file source and schema evolution |
+| | [windows](windows.md) | Panes for jobs with and without a merger, sessions, and rejected timers of a chain |
+| | [joins](joins.md) | Interval and window joins whose events have a million matches |
 | | [schema-history](schema-history.md) | Converting state when it is read, so that a change of the job rewrites nothing |
 | | [clocks](clocks.md) | Event time and TTL under wrong clocks |
 | | [bounded-input](bounded-input.md) | Starting offsets, the final watermark, endless timers and side outputs |
