@@ -12,6 +12,7 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Comparator;
 import java.util.List;
+import java.util.concurrent.Executor;
 import java.util.function.IntFunction;
 import java.util.function.LongConsumer;
 import java.util.zip.CRC32C;
@@ -21,10 +22,13 @@ import java.util.zip.CRC32C;
  * stay compressed and are checked while they stream, so memory does not depend on their size. A
  * {@link SegmentCopier} does the same for the segments to which they refer.
  *
- * <p>Thread ownership: one thread at a time.
+ * <p>Thread ownership: thread-safe. Every method blocks.
  */
 public final class CheckpointCopier {
   private static final int BUFFER_SIZE_BYTES = 256 * 1024;
+
+  /** One stream of an object store carries under 100 MB/s, and each upload buffers up to 8 MiB. */
+  private static final int THREAD_COUNT = 8;
 
   @FunctionalInterface
   private interface ChunkConsumer {
@@ -33,22 +37,25 @@ public final class CheckpointCopier {
 
   private final CheckpointStore source;
   private final Manifest manifest;
+  private final Executor executor;
   private final LongConsumer progressListener;
-  private final byte[] buffer = new byte[BUFFER_SIZE_BYTES];
 
-  /** {@code progressListener} receives the stored size of each processed block. */
+  /** {@code progressListener} receives the stored size of each processed block, on any thread. */
   public CheckpointCopier(
-      CheckpointStore source, Manifest manifest, LongConsumer progressListener) {
+      CheckpointStore source, Manifest manifest, Executor executor, LongConsumer progressListener) {
     this.source = source;
     this.manifest = manifest;
+    this.executor = executor;
     this.progressListener = progressListener;
   }
 
   /** Reads every state block, and a savepoint's rejected records, and verifies their checksums. */
   public void verifyObjects() throws IOException {
-    for (CheckpointObject object : manifest.getObjectsList()) {
-      streamBlocks(object, (_, _, _) -> {});
-    }
+    ParallelCalls.runCalls(
+        executor,
+        THREAD_COUNT,
+        manifest.getObjectsCount(),
+        index -> streamBlocks(manifest.getObjects(index), (_, _, _) -> {}));
     Savepoints.openRejectedRecords(source, manifest)
         .readOutput(OutputRecords.REJECTED_SINK, (_, _) -> {});
   }
@@ -60,11 +67,19 @@ public final class CheckpointCopier {
    */
   public Manifest copyObjects(CheckpointStore target, IntFunction<String> objectNames)
       throws IOException {
-    Manifest.Builder copy = manifest.toBuilder().clearObjects().clearUnpublishedManifestNames();
-    for (CheckpointObject object : manifest.getObjectsList()) {
-      copy.addObjects(copyObject(object, target, objectNames.apply(copy.getObjectsCount())));
-    }
-    return copy.build();
+    var copies = new CheckpointObject[manifest.getObjectsCount()];
+    ParallelCalls.runCalls(
+        executor,
+        THREAD_COUNT,
+        copies.length,
+        index ->
+            copies[index] =
+                copyObject(manifest.getObjects(index), target, objectNames.apply(index)));
+    return manifest.toBuilder()
+        .clearObjects()
+        .addAllObjects(List.of(copies))
+        .clearUnpublishedManifestNames()
+        .build();
   }
 
   private CheckpointObject copyObject(CheckpointObject object, CheckpointStore target, String name)
@@ -94,13 +109,14 @@ public final class CheckpointCopier {
       entries.addAll(reader.findStateBlocks(stage.getStage(), keyGroups));
     }
     entries.sort(Comparator.comparingLong(BlockEntry::offset));
+    var buffer = new byte[BUFFER_SIZE_BYTES];
     reader.streamStoredBlocks(
-        entries, (entry, input) -> streamBlock(object, entry, input, consumer));
+        entries, (entry, input) -> streamBlock(object, entry, input, buffer, consumer));
     return entries;
   }
 
   private void streamBlock(
-      CheckpointObject object, BlockEntry entry, InputStream input, ChunkConsumer consumer)
+      CheckpointObject object, BlockEntry entry, InputStream input, byte[] buffer, ChunkConsumer consumer)
       throws IOException {
     var checksum = new CRC32C();
     for (int remainingBytes = entry.storedSizeBytes(); remainingBytes > 0; ) {

@@ -6,6 +6,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.keyflow.protocol.manifest.Manifest;
 import io.keyflow.testsupport.connector.SimulatedStore;
 import java.io.IOException;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -21,6 +23,7 @@ class CheckpointCopierTest {
         new CheckpointCopier(
             source,
             new ManifestStore(source).readManifest(SampleCheckpoint.MANIFEST_NAME),
+ Runnable::run,
             _ -> {});
   }
 
@@ -34,6 +37,23 @@ class CheckpointCopierTest {
             SampleCheckpoint.EXPECTED_CONTENT.stream()
                 .filter(line -> !line.startsWith("alerts"))
                 .toList());
+  }
+
+  @Test
+  void keepsTheOrderOfObjectsThatAreCopiedConcurrently() throws IOException {
+    Manifest manifest = new ManifestStore(source).readManifest(SampleCheckpoint.MANIFEST_NAME);
+    var secondStart = new CompletableFuture<Boolean>().orTimeout(30, TimeUnit.SECONDS);
+
+    Manifest copy =
+        new CheckpointCopier(source, manifest, Thread.ofPlatform()::start, _ -> {})
+            .copyObjects(
+                target,
+                index -> {
+                  var _ = index == 0 ? secondStart.join() : secondStart.complete(true);
+                  return "copy-" + index;
+                });
+
+    assertThat(copy).isEqualTo(copier.copyObjects(target, index -> "copy-" + index));
   }
 
   @Test

@@ -308,7 +308,7 @@ public final class RestoreProcedure {
       List<String> changes = checkState(source, manifest);
       InputPlan input = checkInput(isLatestCheckpoint() ? readLatestManifest() : manifest);
       progress.startPhase("verifying state");
-      new CheckpointCopier(source, manifest, progress::addBytes).verifyObjects();
+      createObjectCopier(source, manifest).verifyObjects();
       // The copy verifies them too, and without checkpoints its failure stops no job.
       boolean isCopyCheckSufficient =
           plan.getOrigin() == RestorePlan.Origin.SAVEPOINT
@@ -397,10 +397,15 @@ public final class RestoreProcedure {
         SegmentDirectory directory)
         throws IOException {
       createSegmentCopier(source, manifest).importSegments(deployment.store(), directory);
-      return new CheckpointCopier(source, manifest, progress::addBytes)
+      return createObjectCopier(source, manifest)
           .copyObjects(deployment.store(), objectNames).toBuilder()
               .setSegmentGeneration(directory.generation())
               .build();
+    }
+
+    private CheckpointCopier createObjectCopier(CheckpointStore source, Manifest manifest) {
+      return new CheckpointCopier(
+          source, manifest, context.environment().getBlockingExecutor(), progress::addBytes);
     }
 
     private SegmentCopier createSegmentCopier(CheckpointStore source, Manifest manifest) {

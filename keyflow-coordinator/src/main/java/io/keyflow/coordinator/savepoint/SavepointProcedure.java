@@ -70,7 +70,7 @@ public final class SavepointProcedure {
         Manifest original =
             new ManifestStore(store).readManifest(pin.checkpoint().getManifestName());
         Manifest copy =
-            new CheckpointCopier(store, original, progress::addBytes)
+            createObjectCopier(original, progress)
                 .copyObjects(target, index -> Savepoints.getObjectName(original, index));
         createSegmentCopier(original, progress).copySegments(target);
         progress.startPhase("publishing output");
@@ -107,9 +107,14 @@ public final class SavepointProcedure {
     long durableId = MetadataQueries.getDurableCheckpointId(operations.getMetadata()).value();
     try (PinnedCheckpoint pin = operations.pinCheckpoint(durableId).join()) {
       Manifest manifest = new ManifestStore(store).readManifest(pin.checkpoint().getManifestName());
-      new CheckpointCopier(store, manifest, progress::addBytes).verifyObjects();
+      createObjectCopier(manifest, progress).verifyObjects();
       createSegmentCopier(manifest, progress).verifySegments();
     }
+  }
+
+  private CheckpointCopier createObjectCopier(Manifest manifest, OperationProgress progress) {
+    return new CheckpointCopier(
+        store, manifest, environment.getBlockingExecutor(), progress::addBytes);
   }
 
   private SegmentCopier createSegmentCopier(Manifest manifest, OperationProgress progress) {

@@ -68,6 +68,7 @@ public final class SimulatedSavepoint {
               return new CheckpointCopier(
                       location,
                       manifest.toBuilder().setSegmentGeneration(checkpointId).build(),
+ Runnable::run,
                       _ -> {})
                   .copyObjects(
                       leader.getStore(),
@@ -81,7 +82,7 @@ public final class SimulatedSavepoint {
     try (pin) {
       Manifest original = new ManifestStore(store).readManifest(pin.checkpoint().getManifestName());
       Manifest copy =
-          new CheckpointCopier(store, original, _ -> {})
+          new CheckpointCopier(store, original, Runnable::run, _ -> {})
               .copyObjects(location, index -> Savepoints.getObjectName(original, index));
       new SegmentCopier(store, original, Runnable::run, _ -> {}).copySegments(location);
       new ManifestStore(location).writeManifest(Savepoints.MANIFEST_NAME, copy);
