@@ -10,6 +10,7 @@ import io.keyflow.protocol.manifest.SplitPosition;
 import io.keyflow.protocol.rejected.ResubmissionPosition;
 import io.keyflow.protocol.rejected.ResubmittedRecord;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.function.ObjLongConsumer;
 import java.util.stream.LongStream;
 import tools.jackson.databind.node.ObjectNode;
@@ -51,17 +52,17 @@ public record ReplacedState(
     if (skipped.isEmpty()) {
       return;
     }
-    LongStream.Builder digests = LongStream.builder();
-    restoredEvents.visitEvents(
-        event ->
-            digests.add(DigestMultiset.computeDigest(RecordJson.parseLine(finishLine(event)))));
-    var restoredDigests = new DigestMultiset(digests.build());
+    // Only a held event needs them, and the scan reads the whole restored state twice.
+    var restoredDigests = new ArrayList<DigestMultiset>(1);
     var identities = new SplitIdentities(input);
     heldEvents.visitEvents(
         event -> {
           byte[] line = finishLine(event);
           ResubmittedRecord record = RecordJson.parseLine(line);
-          if (!restoredDigests.removeDigest(DigestMultiset.computeDigest(record))) {
+          if (restoredDigests.isEmpty()) {
+            restoredDigests.add(collectRestoredDigests());
+          }
+          if (!restoredDigests.getFirst().removeDigest(DigestMultiset.computeDigest(record))) {
             // A held event has only the name of its split, which another can have taken since.
             if (record.getPartition().isEmpty()
                 || skipped.mayIncludeOrigin(record)
@@ -81,6 +82,14 @@ public record ReplacedState(
         visitLine(identities.addIdentity(line), checkpointId, visitor);
       }
     }
+  }
+
+  private DigestMultiset collectRestoredDigests() throws IOException {
+    LongStream.Builder digests = LongStream.builder();
+    restoredEvents.visitEvents(
+        event ->
+            digests.add(DigestMultiset.computeDigest(RecordJson.parseLine(finishLine(event)))));
+    return new DigestMultiset(digests.build());
   }
 
   /** Saves a scan of the whole state if the snapshots' metadata rules held events out. */
