@@ -30,6 +30,7 @@ Design decisions with their measurements and failed options. [docs/](../docs/arc
 | | [large-clusters](large-clusters.md) | The costs that grow with the workers, up to 4,000 in the simulation |
 | | [disk-cache](disk-cache.md) | Checkpoint blocks and undo records on the workers' disks |
 | | [archive-benchmark](archive-benchmark.md) | A workload whose parcels are created, delivered and expired, and its oracle |
+| | [archive-fleet](archive-fleet.md) | 100M parcels on separate machines, and what limits them |
 | | [restart](restart.md) | Restarts and fallbacks: waiting for workers, and reads from the store |
 | Jobs | [job-api](job-api.md) | Windows, watermarks, the Kafka sink, the file source and schema evolution |
 | | [windows](windows.md) | Panes for jobs with and without a merger, sessions, and rejected timers of a chain |

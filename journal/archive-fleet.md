@@ -20,3 +20,7 @@ One machine holds about 4M parcels, and its page cache then has every segment. S
 | The restore | 112 GB through the leader: 6-12 minutes | No worker or load machine exists meanwhile |
 | The store's requests | 150-300 segments a second, with four requests each | |
 | Kafka's disks | Up to 70 MB/s | A retention of 5 minutes |
+
+## The question for run 2
+
+Run 1 fell behind at 1.5 GB, on worker machines whose 4 cores were saturated. Do packed segments, offloads of an eighth of a key group, and machines of 8 cores carry the load with that memory?

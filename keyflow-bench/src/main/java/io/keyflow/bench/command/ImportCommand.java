@@ -48,7 +48,7 @@ final class ImportCommand implements Runnable {
       names = "--start-at",
       paramLabel = "EPOCH_SECONDS",
       description =
-          "When the parcels begin to expire and the load can start, equal in all processes. Default for one: now.")
+          "When the parcels begin to expire and the load can start, equal in all processes. The job's clock starts with the restore, and stands still until the workers run. Default for one: now.")
   private @Nullable Long startEpochSecond;
 
   @Override

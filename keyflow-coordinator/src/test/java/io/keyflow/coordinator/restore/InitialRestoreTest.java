@@ -13,12 +13,29 @@ import io.keyflow.coordinator.status.WaitReason;
 import io.keyflow.protocol.manifest.Manifest;
 import io.keyflow.testsupport.connector.SimulatedStore;
 import io.keyflow.testsupport.runtime.FaultPeriod;
+import java.util.List;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
-/** Status reports a failed restore of {@code checkpoint.initial-savepoint} under its cause. */
+/** The restore of {@code checkpoint.initial-savepoint}, and how status reports its failure. */
 class InitialRestoreTest extends RestoreScenario {
+  @Test
+  void newClusterDoesNotScanTheRestoredStateForHeldEvents() throws Exception {
+    var scanCount = new AtomicInteger();
+    cluster.completeCheckpoint(_ -> 10, _ -> scanCount.incrementAndGet(), "alerts", List.of());
+    cluster.writeSavepoint("savepoint");
+    cluster.process.killProcess();
+    cluster = new RestoreFixture(services, "second", "empty", EMPTY_LOG, INITIAL_SAVEPOINT);
+
+    cluster.restoreState(requestSavepoint("savepoint", false));
+
+    assertThat(cluster.getMetadata().getCheckpointsList()).isNotEmpty();
+    assertThat(scanCount).hasValue(0);
+  }
+
   @ParameterizedTest
   @EnumSource(
       names = {
