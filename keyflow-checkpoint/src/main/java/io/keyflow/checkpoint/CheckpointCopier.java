@@ -116,7 +116,11 @@ public final class CheckpointCopier {
   }
 
   private void streamBlock(
-      CheckpointObject object, BlockEntry entry, InputStream input, byte[] buffer, ChunkConsumer consumer)
+      CheckpointObject object,
+      BlockEntry entry,
+      InputStream input,
+      byte[] buffer,
+      ChunkConsumer consumer)
       throws IOException {
     var checksum = new CRC32C();
     for (int remainingBytes = entry.storedSizeBytes(); remainingBytes > 0; ) {

@@ -23,7 +23,7 @@ class CheckpointCopierTest {
         new CheckpointCopier(
             source,
             new ManifestStore(source).readManifest(SampleCheckpoint.MANIFEST_NAME),
- Runnable::run,
+            Runnable::run,
             _ -> {});
   }
 

@@ -398,9 +398,10 @@ public final class RestoreProcedure {
         throws IOException {
       createSegmentCopier(source, manifest).importSegments(deployment.store(), directory);
       return createObjectCopier(source, manifest)
-          .copyObjects(deployment.store(), objectNames).toBuilder()
-              .setSegmentGeneration(directory.generation())
-              .build();
+          .copyObjects(deployment.store(), objectNames)
+          .toBuilder()
+          .setSegmentGeneration(directory.generation())
+          .build();
     }
 
     private CheckpointCopier createObjectCopier(CheckpointStore source, Manifest manifest) {

@@ -23,14 +23,15 @@ import org.junit.jupiter.params.provider.EnumSource;
 /** The restore of {@code checkpoint.initial-savepoint}, and how status reports its failure. */
 class InitialRestoreTest extends RestoreScenario {
   @Test
-  void newClusterDoesNotScanTheRestoredStateForHeldEvents() throws Exception {
+  void newClusterOnANewTopicDoesNotScanTheRestoredStateForHeldEvents() throws Exception {
     var scanCount = new AtomicInteger();
     cluster.completeCheckpoint(_ -> 10, _ -> scanCount.incrementAndGet(), "alerts", List.of());
     cluster.writeSavepoint("savepoint");
     cluster.process.killProcess();
     cluster = new RestoreFixture(services, "second", "empty", EMPTY_LOG, INITIAL_SAVEPOINT);
+    services.splitIdentity = "mirror";
 
-    cluster.restoreState(requestSavepoint("savepoint", false));
+    cluster.restoreState(requestNewTopic("savepoint"));
 
     assertThat(cluster.getMetadata().getCheckpointsList()).isNotEmpty();
     assertThat(scanCount).hasValue(0);

@@ -68,7 +68,7 @@ public final class SimulatedSavepoint {
               return new CheckpointCopier(
                       location,
                       manifest.toBuilder().setSegmentGeneration(checkpointId).build(),
- Runnable::run,
+                      Runnable::run,
                       _ -> {})
                   .copyObjects(
                       leader.getStore(),
