@@ -32,7 +32,7 @@ parser = argparse.ArgumentParser(description=__doc__)
 parser.add_argument("output_directory", type=Path)
 parser.add_argument("--queries", nargs="+", choices=QUERIES, default=QUERIES)
 parser.add_argument("--systems", nargs="+", choices=["keyflow", "flink"], default=["keyflow", "flink"])
-parser.add_argument("--event-count", type=int, default=30_000_000)
+parser.add_argument("--event-count", type=int, default=48_000_000)
 parser.add_argument("--lanes", nargs="+", default=["0-3"], metavar="CORES",
                     help="the cores of each cluster that runs at the same time")
 parser.add_argument("--load-cores", default="4-7", help="the cores of Kafka, the generator and the checker")
@@ -139,7 +139,7 @@ class Checker:
     """The client of io.keyflow.bench.nexmark.NexmarkChecker. Thread-safe."""
 
     def __init__(self):
-        heap_mib = 2048 + options.event_count * (400 + 60 * len(options.lanes)) // 2**20
+        heap_mib = 2048 + options.event_count * (300 + 40 * len(options.lanes)) // 2**20
         command = create_java_command(f"{keyflow_home}/lib/*:{keyflow_home}/tools/*", "-XX:+UseParallelGC",
                                       f"-Xms{heap_mib}m", f"-Xmx{heap_mib}m", "-Xmn1g", "-XX:+UseTransparentHugePages",
                                       "io.keyflow.bench.nexmark.NexmarkChecker", bootstrap_servers, INPUT_TOPIC,
@@ -217,7 +217,7 @@ class KeyflowCluster(Cluster):
 
 
 class FlinkCluster(Cluster):
-    HEAP_MIB = 6144
+    HEAP_MIB = 10240
 
     def write_configuration(self, name):
         port = self.base_port + 10 * len(self.processes)
@@ -256,7 +256,7 @@ class FlinkCluster(Cluster):
     def start_worker(self):
         name = f"worker{len(self.processes)}"
         self.start_node(name, self.create_command(
-            f"-Xms{self.HEAP_MIB}m", f"-Xmx{self.HEAP_MIB}m", "-XX:+UseParallelGC", "-XX:+UseCondCardMark",
+            f"-Xms{self.HEAP_MIB}m", f"-Xmx{self.HEAP_MIB}m", "-Xmn2g", "-XX:+UseParallelGC", "-XX:+UseCondCardMark",
             "-XX:+UseTransparentHugePages", f"-Dpeers.progressFile={name}.progress",
             "org.apache.flink.runtime.taskexecutor.TaskManagerRunner", "--configDir", self.write_configuration(name)))
 
