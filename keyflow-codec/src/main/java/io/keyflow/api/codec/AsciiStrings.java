@@ -77,7 +77,7 @@ final class AsciiStrings {
   }
 
   /** Returns one byte for each character, or another number of bytes. They must not be modified. */
-  private static byte[] getLatin1Bytes(String value) {
+  static byte[] getLatin1Bytes(String value) {
     if (STRING_VALUE != null) {
       return (byte[]) STRING_VALUE.get(value);
     }

@@ -22,6 +22,10 @@ final class ByteScanner {
   }
 
   private static long getPartialWord(byte[] array, int offset) {
+    int lastWordOffset = array.length - Long.BYTES;
+    if (lastWordOffset >= 0 && offset < array.length) {
+      return getWord(array, lastWordOffset) >>> (Byte.SIZE * (offset - lastWordOffset));
+    }
     long word = 0;
     for (int index = array.length - 1; index >= offset; index--) {
       word = (word << Byte.SIZE) | (array[index] & 0xFF);

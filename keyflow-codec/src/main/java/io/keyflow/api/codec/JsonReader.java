@@ -24,6 +24,7 @@ public final class JsonReader {
   private static final JsonLiteral BYTE_ORDER_MARK = JsonLiteral.of("\uFEFF");
   private static final JsonLiteral END_OF_NAME = JsonLiteral.of("\":");
   private static final int PADDING_BYTES = 2 * Long.BYTES;
+  private static final byte[] NO_BYTES = {};
   private static final int MAX_UNUSED_BYTES = 64 * 1024;
   private static final int MAX_NUMBER_LENGTH = 1000;
 
@@ -34,6 +35,7 @@ public final class JsonReader {
   private static final int MAX_EXCERPT_BYTES = 24;
 
   private byte[] array = new byte[PADDING_BYTES];
+  private byte[] unescaped = NO_BYTES;
   private int position;
   private int limit;
   private int nestingDepth;
@@ -67,6 +69,7 @@ public final class JsonReader {
     int capacity = Math.addExact(length, PADDING_BYTES);
     if (capacity > array.length || array.length - capacity > MAX_UNUSED_BYTES) {
       array = new byte[capacity];
+      unescaped = NO_BYTES;
     }
     System.arraycopy(source, offset, array, 0, length);
     ByteWriter.INT64.set(array, length, 0L);
@@ -270,7 +273,7 @@ public final class JsonReader {
     int startOffset = position;
     int endOffset = ByteScanner.findEndOfPlainText(array, startOffset);
     if (array[endOffset] != '"') {
-      return readGeneralString(startOffset);
+      return readEscapedString(startOffset);
     }
     position = endOffset + 1;
     return AsciiStrings.createString(array, startOffset, endOffset - startOffset);
@@ -339,6 +342,40 @@ public final class JsonReader {
           readNumber();
         }
       }
+    }
+  }
+
+  /** Reads ASCII text with two-character escapes a word at a time, and passes on other text. */
+  private String readEscapedString(int startOffset) {
+    byte[] source = array;
+    if (unescaped.length < source.length) {
+      unescaped = new byte[source.length];
+    }
+    byte[] target = unescaped;
+    int length = 0;
+    for (int offset = startOffset; ; ) {
+      long word = getWord(source, offset);
+      ByteWriter.INT64.set(target, length, word);
+      long matches = ByteScanner.matchSpecialBytes(word);
+      if (matches == 0) {
+        offset += Long.BYTES;
+        length += Long.BYTES;
+        continue;
+      }
+      int plainByteCount = ByteScanner.findNonZeroByte(matches);
+      offset += plainByteCount;
+      length += plainByteCount;
+      if (source[offset] == '"') {
+        position = offset + 1;
+        return AsciiStrings.createString(target, 0, length);
+      }
+      int character =
+          source[offset] == '\\' ? JsonSyntax.decodeShortEscape(source[offset + 1]) : -1;
+      if (character < 0) {
+        return readGeneralString(startOffset);
+      }
+      target[length++] = (byte) character;
+      offset += 2;
     }
   }
 

@@ -55,21 +55,30 @@ final class JsonSyntax {
 
   /** Returns the character of the escape sequence whose backslash precedes {@code index}. */
   private static char parseEscape(String text, int index) {
-    return switch (text.charAt(index)) {
-      case '"', '\\', '/' -> text.charAt(index);
+    if (text.charAt(index) != 'u') {
+      int character = decodeShortEscape(text.charAt(index));
+      if (character < 0) {
+        throw createEscapeError(text.substring(index - 1, index + 1));
+      }
+      return (char) character;
+    }
+    try {
+      return (char) HexFormat.fromHexDigits(text, index + 1, index + 5);
+    } catch (IllegalArgumentException | IndexOutOfBoundsException ignored) {
+      throw createEscapeError(text.substring(index - 1, Math.min(index + 5, text.length())));
+    }
+  }
+
+  /** Returns the character for which a backslash and {@code letter} stand, or -1. */
+  static int decodeShortEscape(int letter) {
+    return switch (letter) {
+      case '"', '\\', '/' -> letter;
       case 'b' -> '\b';
       case 'f' -> '\f';
       case 'n' -> '\n';
       case 'r' -> '\r';
       case 't' -> '\t';
-      case 'u' -> {
-        try {
-          yield (char) HexFormat.fromHexDigits(text, index + 1, index + 5);
-        } catch (IllegalArgumentException | IndexOutOfBoundsException ignored) {
-          throw createEscapeError(text.substring(index - 1, Math.min(index + 5, text.length())));
-        }
-      }
-      default -> throw createEscapeError(text.substring(index - 1, index + 1));
+      default -> -1;
     };
   }
 

@@ -228,7 +228,7 @@ public final class JsonWriter {
       target[offset + 1 + length] = '"';
       output.advancePosition(length + 2);
     } else {
-      writeGeneralString(value);
+      writeEscapedString(value);
     }
   }
 
@@ -245,7 +245,7 @@ public final class JsonWriter {
       long word = ByteScanner.getPaddedWord(utf8, offset + index);
       int plainByteCount = ByteScanner.findNonZeroByte(ByteScanner.matchSpecialBytes(word));
       if (plainByteCount < Math.min(Long.BYTES, length - index)) {
-        writeGeneralString(JsonSyntax.decodeUtf8(utf8, offset, length));
+        writeEscapedString(JsonSyntax.decodeUtf8(utf8, offset, length));
         return;
       }
       ByteWriter.INT64.set(target, textOffset + index, word);
@@ -255,12 +255,35 @@ public final class JsonWriter {
     output.advancePosition(length + 2);
   }
 
-  private void writeGeneralString(String value) {
+  /** Copies the plain parts of ASCII text a word at a time. */
+  private void writeEscapedString(String value) {
+    byte[] source = AsciiStrings.getLatin1Bytes(value);
+    int index = 0;
     output.writeByte('"');
-    for (int index = 0; index < value.length(); ) {
+    while (source.length == value.length() && index < source.length) {
+      long word = ByteScanner.getPaddedWord(source, index);
+      // The padding counts as special, so this count never exceeds the remaining text.
+      int plainByteCount = ByteScanner.findNonZeroByte(ByteScanner.matchSpecialBytes(word));
+      if (plainByteCount == Long.BYTES) {
+        output.writeWord(word, Long.BYTES);
+        index += Long.BYTES;
+        continue;
+      }
+      output.writeWord(word, plainByteCount);
+      index += plainByteCount;
+      if (index == source.length || source[index] < 0) {
+        break;
+      }
+      writeEscapeSequence((char) source[index++]);
+    }
+    writeEndOfString(value, index);
+  }
+
+  private void writeEndOfString(String value, int startIndex) {
+    for (int index = startIndex; index < value.length(); ) {
       int codePoint = value.codePointAt(index);
       if (requiresEscape(codePoint) || ByteWriter.isSurrogate(codePoint)) {
-        output.writeUtf8(getEscapeSequence((char) codePoint));
+        writeEscapeSequence((char) codePoint);
       } else {
         writeCodePoint(codePoint);
       }
@@ -285,15 +308,15 @@ public final class JsonWriter {
     return codePoint < ' ' || codePoint == '"' || codePoint == '\\';
   }
 
-  private static String getEscapeSequence(char character) {
-    return switch (character) {
-      case '"' -> "\\\"";
-      case '\\' -> "\\\\";
-      case '\n' -> "\\n";
-      case '\r' -> "\\r";
-      case '\t' -> "\\t";
-      default -> "\\u" + HexFormat.of().toHexDigits(character);
-    };
+  private void writeEscapeSequence(char character) {
+    output.writeByte('\\');
+    switch (character) {
+      case '"', '\\' -> output.writeByte(character);
+      case '\n' -> output.writeByte('n');
+      case '\r' -> output.writeByte('r');
+      case '\t' -> output.writeByte('t');
+      default -> output.writeUtf8("u" + HexFormat.of().toHexDigits(character));
+    }
   }
 
   private void writeCommaUnlessAfter(char openingBracket) {
