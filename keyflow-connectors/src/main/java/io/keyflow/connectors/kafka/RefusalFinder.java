@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.keyflow.api.connector.RecordsRefusedException;
 import io.keyflow.api.connector.SinkBatch;
+import io.keyflow.api.format.RecordHeader;
 import io.keyflow.api.format.TopicRecord;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -92,11 +93,13 @@ final class RefusalFinder {
   }
 
   static long getSizeBytes(TopicRecord<byte[], byte[]> record) {
-    return getLength(record.key())
-        + getLength(record.value())
-        + record.headers().stream()
-            .mapToLong(header -> header.name().length() + getLength(header.value()))
-            .sum();
+    long sizeBytes = getLength(record.key()) + getLength(record.value());
+    // Every published record passes here, and a stream would cost a tenth of its publication.
+    for (int index = 0; index < record.headers().size(); index++) {
+      RecordHeader header = record.headers().get(index);
+      sizeBytes += header.name().length() + getLength(header.value());
+    }
+    return sizeBytes;
   }
 
   private Search runSearch(SinkBatch batch, LongPredicate isProbed, int maxRefusedProbeCount)
