@@ -14,7 +14,13 @@ import org.jspecify.annotations.Nullable;
  * <p>Thread ownership: the task's thread.
  */
 final class SinkBuffer {
-  private static final int FULL_BLOCK_BYTES = 256 << 10;
+  /**
+   * A block and its last record usually fit in a buffer of 256 KiB, and in one chunk of the store.
+   * G1 would allocate the next larger buffer in the old generation.
+   */
+  private static final int FULL_BLOCK_BYTES = 248 << 10;
+
+  private static final int MAX_REUSED_BYTES = 1 << 20;
 
   private final int sinkIndex;
   private final OutputQuota quota;
@@ -59,7 +65,13 @@ final class SinkBuffer {
     committedBytes = records.getPosition();
     committedRecordCount = recordCount;
     if (committedBytes >= FULL_BLOCK_BYTES) {
+      // More is likely to follow, and growing a new buffer would allocate four times the block.
+      ByteWriter fullBuffer = records;
       endBlock();
+      if (fullBuffer.getArray().length <= MAX_REUSED_BYTES) {
+        fullBuffer.reset();
+        records = fullBuffer;
+      }
     }
   }
 
@@ -67,7 +79,7 @@ final class SinkBuffer {
   void discardRecords() {
     records.setPosition(committedBytes);
     recordCount = committedRecordCount;
-    if (records.getArray().length > 4 * FULL_BLOCK_BYTES) {
+    if (records.getArray().length > MAX_REUSED_BYTES) {
       endBlock();
       records = createBuffer();
     }
