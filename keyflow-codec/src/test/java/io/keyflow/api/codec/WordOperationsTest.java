@@ -11,6 +11,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.math.BigDecimal;
 import java.util.Arrays;
+import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -101,6 +102,30 @@ class WordOperationsTest {
               new StringBuilder(plainText).insert(index, Character.toString(codePoint)).toString());
         }
       }
+    }
+  }
+
+  @Test
+  void readsAndWritesStringsWithSeveralEscapes() {
+    String alphabet = "abcdefghijklmnop\"\\\\/\n\r\t";
+    var random = new SplittableRandom(1);
+    var reader = new JsonReader();
+    for (int round = 0; round < 5_000; round++) {
+      var text = new StringBuilder();
+      random
+          .ints(random.nextInt(40), 0, alphabet.length())
+          .forEach(index -> text.append(alphabet.charAt(index)));
+      if (round % 4 == 0) {
+        text.insert(random.nextInt(text.length() + 1), List.of("\0", "é", "Ł").get(round % 3));
+      }
+      checkString(text.toString());
+
+      // One reader decodes all, so each string must hide what the previous one left in its buffers.
+      byte[] json = JACKSON.writeValueAsString(text + "\b\f").replace("/", "\\/").getBytes(UTF_8);
+      assertThat(reader.readDocument(Codecs.STRING, json, 0, json.length)).isEqualTo(text + "\b\f");
+      int truncatedLength = random.nextInt(json.length);
+      assertThatThrownBy(() -> reader.readDocument(Codecs.STRING, json, 0, truncatedLength))
+          .isInstanceOf(DecodeException.class);
     }
   }
 
