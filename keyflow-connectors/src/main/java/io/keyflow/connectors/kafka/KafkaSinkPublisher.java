@@ -38,6 +38,7 @@ final class KafkaSinkPublisher implements SinkPublisher {
 
   private final KafkaProducer<byte[], byte[]> producer;
   private final RecordSender sender;
+  private final @Nullable OpenBatches openBatches;
   private final RecordProber prober;
   private final RefusalFinder refusals;
   private final LongSupplier clockOffsetMillis;
@@ -70,9 +71,11 @@ final class KafkaSinkPublisher implements SinkPublisher {
             producer,
             topicName,
             "none".equals(properties.get(ProducerConfig.COMPRESSION_TYPE_CONFIG)));
+    this.openBatches = OpenBatches.createIfPossible(producer, topicName, properties);
     this.prober = new RecordProber(producer, sender);
     // Half leaves room for the batch's header, and for the producer's estimate of compression.
-    this.refusals = new RefusalFinder(prober, getBatchSize(producerProperties) / 2);
+    this.refusals =
+        new RefusalFinder(prober, getIntSetting(properties, ProducerConfig.BATCH_SIZE_CONFIG) / 2);
   }
 
   @Override
@@ -161,7 +164,7 @@ final class KafkaSinkPublisher implements SinkPublisher {
       batch.forEachWholeRecord(
           record -> {
             lastRecord.setPlain(record);
-            sender.sendRecord(record, null, callback);
+            sender.publishRecord(record, openBatches, callback);
           });
       RecordSender.checkSend(producer.send(progress.createRecord(checkpointId)));
       producer.commitTransaction();
@@ -176,11 +179,10 @@ final class KafkaSinkPublisher implements SinkPublisher {
     return null;
   }
 
-  private static int getBatchSize(Map<String, Object> properties) {
-    String name = ProducerConfig.BATCH_SIZE_CONFIG;
-    Object size =
+  static int getIntSetting(Map<String, Object> properties, String name) {
+    Object value =
         properties.getOrDefault(name, ProducerConfig.configDef().defaultValues().get(name));
-    return (Integer) ConfigDef.parseType(name, size, ConfigDef.Type.INT);
+    return (Integer) ConfigDef.parseType(name, value, ConfigDef.Type.INT);
   }
 
   /** Leaves an open transaction to the next publisher, which aborts it. */

@@ -10,6 +10,7 @@ import static org.junit.jupiter.api.Assertions.assertThrows;
 import io.keyflow.api.connector.RecordsRefusedException;
 import io.keyflow.api.connector.SinkBatch;
 import io.keyflow.api.connector.SinkPublisher;
+import io.keyflow.api.format.RecordHeader;
 import io.keyflow.api.format.TopicRecord;
 import io.keyflow.cli.local.KafkaBroker;
 import io.keyflow.connectors.kafka.KafkaSink;
@@ -32,9 +33,11 @@ import org.apache.kafka.clients.admin.ConfigEntry;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.clients.admin.TransactionState;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.clients.producer.RoundRobinPartitioner;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.acl.AccessControlEntry;
 import org.apache.kafka.common.acl.AclBinding;
@@ -47,6 +50,7 @@ import org.apache.kafka.common.resource.ResourcePattern;
 import org.apache.kafka.common.resource.ResourceType;
 import org.apache.kafka.common.serialization.StringDeserializer;
 import org.apache.kafka.common.serialization.StringSerializer;
+import org.apache.kafka.common.utils.Utils;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Tag;
@@ -91,6 +95,84 @@ class KafkaSinkIT implements SinkContract {
     }
 
     assertCommittedValues("1a", "1b", "3", "other", "4");
+  }
+
+  /** The topic's limit is below the batch size, so the producer must also split the batches. */
+  @Test
+  void publishesManyRecordsToThePartitionsOfTheirKeysInOrder() throws Exception {
+    int partitionCount = 5;
+    int recordCount = 30_000;
+    admin
+        .createTopics(
+            List.of(
+                new NewTopic(topic, partitionCount, (short) 1)
+                    .configs(Map.of("max.message.bytes", "20000"))))
+        .all()
+        .get();
+    long startMillis = System.currentTimeMillis();
+    try (SinkPublisher publisher = createPublisher("a", Map.of())) {
+      for (int half = 0; half < 2; half++) {
+        int firstIndex = half * recordCount / 2;
+        publisher.publish(
+            half + 1,
+            SinkBatch.of(
+                consumer -> {
+                  for (int index = firstIndex; index < firstIndex + recordCount / 2; index++) {
+                    consumer.acceptRecord(createIndexedRecord(index, startMillis));
+                  }
+                }));
+      }
+    }
+
+    List<ConsumerRecord<String, String>> records = readRecords(partitionCount, recordCount);
+    assertThat(records.stream().map(record -> Integer.valueOf(record.value())).sorted())
+        .containsExactlyElementsOf(IntStream.range(0, recordCount).boxed().toList());
+    assertThat(
+            records.stream()
+                .filter(record -> record.key() == null)
+                .map(ConsumerRecord::partition)
+                .distinct())
+        .hasSizeGreaterThan(1);
+    Map<String, Integer> lastIndexesByKey = new HashMap<>();
+    for (ConsumerRecord<String, String> record : records) {
+      int index = Integer.parseInt(record.value());
+      TopicRecord<byte[], byte[]> expected = createIndexedRecord(index, startMillis);
+      if (expected.key() == null) {
+        assertThat(record.key()).isNull();
+      } else {
+        assertThat(record.key()).isEqualTo(new String(expected.key(), UTF_8));
+        assertThat(record.partition())
+            .isEqualTo(Utils.toPositive(Utils.murmur2(expected.key())) % partitionCount);
+        assertThat(index).isGreaterThan(lastIndexesByKey.getOrDefault(record.key(), -1));
+        lastIndexesByKey.put(record.key(), index);
+      }
+      assertThat(record.headers())
+          .map(header -> new RecordHeader(header.key(), header.value()))
+          .isEqualTo(expected.headers());
+      if (expected.timestamp() == TopicRecord.NO_TIMESTAMP) {
+        assertThat(record.timestamp()).isBetween(startMillis, System.currentTimeMillis());
+      } else {
+        assertThat(record.timestamp()).isEqualTo(expected.timestamp());
+      }
+    }
+  }
+
+  @Test
+  void appliesAConfiguredPartitionerToEveryRecord() throws Exception {
+    admin.createTopics(List.of(new NewTopic(topic, 4, (short) 1))).all().get();
+    try (SinkPublisher publisher =
+        createPublisher("a", Map.of("partitioner.class", RoundRobinPartitioner.class.getName()))) {
+      publisher.publish(
+          1,
+          SinkBatch.of(
+              consumer -> {
+                for (int index = 0; index < 100; index++) {
+                  consumer.accept(new byte[] {'k'}, new byte[] {'v'});
+                }
+              }));
+    }
+
+    assertThat(readRecords(4, 100).stream().map(ConsumerRecord::partition).distinct()).hasSize(4);
   }
 
   @Test
@@ -548,6 +630,46 @@ class KafkaSinkIT implements SinkContract {
     var properties = new HashMap<>(settings);
     properties.put("bootstrap.servers", bootstrapServers);
     return new KafkaSink(topic, properties).createPublisher(clusterId, topic);
+  }
+
+  private static TopicRecord<byte[], byte[]> createIndexedRecord(int index, long startMillis) {
+    byte[] value = Integer.toString(index).getBytes(UTF_8);
+    return new TopicRecord<byte[], byte[]>(
+        index % 3 == 0 ? null : ("key-" + index % 50).getBytes(UTF_8),
+        value,
+        index % 7 == 0 ? startMillis - 1 - index : TopicRecord.NO_TIMESTAMP,
+        index % 11 == 0 ? List.of(new RecordHeader("index", value)) : List.of());
+  }
+
+  private List<ConsumerRecord<String, String>> readRecords(int partitionCount, int recordCount) {
+    List<ConsumerRecord<String, String>> records = new ArrayList<>();
+    try (var consumer =
+        new KafkaConsumer<>(
+            Map.of(
+                "bootstrap.servers",
+                bootstrapServers,
+                "isolation.level",
+                "read_committed",
+                "auto.offset.reset",
+                "earliest",
+                "max.poll.records",
+                "100000"),
+            new StringDeserializer(),
+            new StringDeserializer())) {
+      consumer.assign(
+          IntStream.range(0, partitionCount)
+              .mapToObj(index -> new TopicPartition(topic, index))
+              .toList());
+      await()
+          .atMost(CommittedOutput.WAIT_TIMEOUT)
+          .pollInSameThread()
+          .until(
+              () -> {
+                consumer.poll(Duration.ofMillis(100)).forEach(records::add);
+                return records.size() >= recordCount;
+              });
+    }
+    return records;
   }
 
   private static Set<Long> findRefusedIndexes(SinkPublisher publisher, SinkBatch batch) {
