@@ -50,7 +50,14 @@ final class Compaction {
         && garbageBytes > MIN_URGENT_GARBAGE_BYTES;
   }
 
-  static boolean exceedsBackgroundThreshold(KeyGroup group) {
+  /**
+   * A busy store leaves the little garbage of small key groups alone. Nearly every change would
+   * otherwise make it copy a whole key group. See journal/nexmark.md.
+   */
+  static boolean exceedsBackgroundThreshold(KeyGroup group, boolean isStoreBusy) {
+    if (isStoreBusy && group.getGarbageBytes() <= MIN_URGENT_GARBAGE_BYTES) {
+      return false;
+    }
     boolean hasHeavyLoad = group.getRecentDirtyBytes() * HEAVY_LOAD_DIVISOR > group.getEntryBytes();
     return group.getGarbageBytes() * (hasHeavyLoad ? HEAVY_LOAD_DIVISOR : BACKGROUND_DIVISOR)
         > group.getEntryBytes();

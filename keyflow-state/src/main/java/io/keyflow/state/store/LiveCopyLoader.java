@@ -61,7 +61,9 @@ final class LiveCopyLoader implements CopyLoader {
   @Override
   public long compactCopy(DetachedKeyGroup copy) {
     KeyGroup group = ((RestoredKeyGroup) copy).getGroup();
-    return Compaction.exceedsBackgroundThreshold(group) ? Compaction.compactChunk(group) : 0;
+    return Compaction.exceedsBackgroundThreshold(group, /* isStoreBusy= */ false)
+        ? Compaction.compactChunk(group)
+        : 0;
   }
 
   @Override

@@ -28,6 +28,9 @@ final class Maintenance {
   /** Bounds both the cost of the sweeps and the share of memory that expired keys hold. */
   private static final int MAX_SWEEPS_PER_TTL = 64;
 
+  /** A store is busy if a round finds recent changes in this many key groups. */
+  private static final int MIN_BUSY_GROUP_COUNT = 256;
+
   private static final int NO_ROUND = -1;
 
   private final StateLayout layout;
@@ -46,6 +49,8 @@ final class Maintenance {
   private long stateBytes;
   private long roundEntryCount;
   private long entryCount;
+  private int roundChangedGroupCount;
+  private boolean isBusy;
 
   Maintenance(
       TableSchema schema,
@@ -71,6 +76,7 @@ final class Maintenance {
         nextKeyGroup = NO_ROUND;
         stateBytes = roundStateBytes;
         entryCount = roundEntryCount;
+        isBusy = roundChangedGroupCount >= MIN_BUSY_GROUP_COUNT;
         return isSweepDue();
       }
       costBytes += maintainKeyGroup(group);
@@ -111,6 +117,7 @@ final class Maintenance {
     nextKeyGroup = 0;
     roundStateBytes = 0;
     roundEntryCount = 0;
+    roundChangedGroupCount = 0;
     compactionBudgetBytes = ROUND_COMPACTION_BUDGET_BYTES;
     return true;
   }
@@ -136,13 +143,14 @@ final class Maintenance {
       return costBytes;
     }
     if (Compaction.isUrgent(group)
-        || (compactionBudgetBytes > 0 && Compaction.exceedsBackgroundThreshold(group))) {
+        || (compactionBudgetBytes > 0 && Compaction.exceedsBackgroundThreshold(group, isBusy))) {
       long costBytes = Compaction.compactChunk(group);
       compactionBudgetBytes -= costBytes;
       return costBytes;
     }
     roundStateBytes += group.getEntryBytes() + group.getIndexBytes();
     roundEntryCount += group.getEntryCount();
+    roundChangedGroupCount += group.getRecentDirtyBytes() > 0 ? 1 : 0;
     nextKeyGroup = group.getId() + 1;
     return VISIT_COST_BYTES;
   }
