@@ -4,6 +4,7 @@
 See docs/nexmark.md. Each run appends a line to OUTPUT_DIRECTORY/results.jsonl.
 """
 import argparse
+import contextlib
 import json
 import os
 import queue
@@ -26,7 +27,8 @@ PARTITION_COUNT = 8
 WORKER_COUNT = 2
 WARM_UP_FRACTION = 1 / 3
 PORTS_PER_LANE = 100
-SAMPLE_INTERVAL_SECONDS = 0.1
+SAMPLE_INTERVAL_SECONDS = 0.2
+COLUMNS = ["ns_per_event", "coordinator_ns_per_event", "compiler_ns_per_event", "total_cpu_seconds", "total_seconds"]
 
 parser = argparse.ArgumentParser(description=__doc__)
 parser.add_argument("output_directory", type=Path)
@@ -103,9 +105,30 @@ def is_listening(port):
         return connection.connect_ex(("127.0.0.1", port)) == 0
 
 
-def get_cpu_seconds(process):
-    fields = Path(f"/proc/{process.pid}/stat").read_text().rsplit(")", 1)[1].split()
-    return (int(fields[11]) + int(fields[12])) / os.sysconf("SC_CLK_TCK")
+def read_task(directory):
+    """Returns the name and the CPU seconds of a process or a thread."""
+    name, fields = (directory / "stat").read_text().split("(", 1)[1].rsplit(")", 1)
+    return name, sum(map(int, fields.split()[11:13])) / os.sysconf("SC_CLK_TCK")
+
+
+class CpuMeter:
+    """Reads a JVM's CPU seconds, and the part of its compiler threads, which come and go."""
+
+    def __init__(self, process):
+        self.directory = Path(f"/proc/{process.pid}")
+        self.compiler_seconds_by_thread = {}
+        self.other_threads = set()
+
+    def sample_cpu(self):
+        threads = set(os.listdir(self.directory / "task"))
+        for thread in threads - self.other_threads:
+            with contextlib.suppress(FileNotFoundError, ProcessLookupError):
+                name, seconds = read_task(self.directory / "task" / thread)
+                if name.startswith(("C1 Compiler", "C2 Compiler")):
+                    self.compiler_seconds_by_thread[thread] = seconds
+                elif seconds:  # A thread that has not run yet has the name of its creator.
+                    self.other_threads.add(thread)
+        return read_task(self.directory)[1], sum(self.compiler_seconds_by_thread.values())
 
 
 def start_broker():
@@ -283,7 +306,7 @@ class FlinkCluster(Cluster):
 
 
 def interpolate_cpu(samples, sample_time):
-    """Returns the CPU seconds of each process at sample_time."""
+    """Returns the CPU seconds of all threads, of the compilers and of the coordinator's other threads at sample_time."""
     (first_time, first), (last_time, last) = next(pair for pair in zip(samples, samples[1:]) if pair[1][0] >= sample_time)
     weight = (sample_time - first_time) / (last_time - first_time)
     return [before + weight * (after - before) for before, after in zip(first, last)]
@@ -294,12 +317,14 @@ def measure_run(cluster, checker):
     start_time = time.time()
     cluster.start_job()
     replies = checker.send_request("check", cluster.output_topic, cluster.query, options.timeout_seconds)
+    meters = [CpuMeter(process) for process in cluster.processes]
     cpu_samples = []
     warm_time, warm_count = start_time, 0
     while replies.empty():
         if not options.kill and any(process.poll() is not None for process in cluster.processes):
             return {"error": f"A process has exited; see the logs in {cluster.directory}"}
-        cpu_samples.append((time.time(), [get_cpu_seconds(process) for process in cluster.processes]))
+        totals, compilers = zip(*[meter.sample_cpu() for meter in meters])
+        cpu_samples.append((time.time(), [sum(totals), sum(compilers), totals[0] - compilers[0]]))
         if warm_count < WARM_UP_FRACTION * options.event_count:
             warm_time, warm_count = cluster.sample_progress()
             if options.kill and warm_count >= WARM_UP_FRACTION * options.event_count:
@@ -316,10 +341,11 @@ def measure_run(cluster, checker):
     end_time = reply["result"]["completion_time_ms"] / 1000
     warm_cpu, end_cpu = interpolate_cpu(cpu_samples, warm_time), interpolate_cpu(cpu_samples, end_time)
     measured_count = options.event_count - warm_count
-    return result | {"ns_per_event": round(1e9 * (sum(end_cpu) - sum(warm_cpu)) / measured_count),
-                     "coordinator_ns_per_event": round(1e9 * (end_cpu[0] - warm_cpu[0]) / measured_count),
-                     "measured_count": measured_count, "measured_seconds": round(end_time - warm_time, 1),
-                     "total_cpu_seconds": round(sum(end_cpu), 1), "total_seconds": round(end_time - start_time, 1)}
+    all_ns, compiler_ns, coordinator_ns = [round(1e9 * (end - warm) / measured_count) for warm, end in zip(warm_cpu, end_cpu)]
+    return result | {"ns_per_event": all_ns - compiler_ns, "coordinator_ns_per_event": coordinator_ns,
+                     "compiler_ns_per_event": compiler_ns, "measured_count": measured_count,
+                     "measured_seconds": round(end_time - warm_time, 1),
+                     "total_cpu_seconds": round(end_cpu[0]), "total_seconds": round(end_time - start_time)}
 
 
 def run_query(system, query, lane_index, checker):
@@ -367,7 +393,7 @@ def describe_result(result):
     if options.kill:
         return "exact"
     restarts = f" ({result['restart_count']} restarts)" if result["restart_count"] else ""
-    return f"{result['ns_per_event']} {result['coordinator_ns_per_event']} {result['total_cpu_seconds']} {result['total_seconds']}{restarts}"
+    return " ".join(str(result[column]) for column in COLUMNS) + restarts
 
 
 def main():
@@ -381,8 +407,7 @@ def main():
     finally:
         kill_processes(all_processes)
         shutil.rmtree(output_directory / "kafka", ignore_errors=True)
-    print(" | ".join(["query", *options.systems]), "" if options.kill else
-          "(ns per event, of which the coordinator; whole run: CPU seconds, seconds)")
+    print(" | ".join(["query", *options.systems]), "" if options.kill else COLUMNS)
     for row in sorted(results, key=lambda row: int(row[0]["query"][1:])):
         print(" | ".join([row[0]["query"], *map(describe_result, row)]))
     return any("error" in result for row in results for result in row)
