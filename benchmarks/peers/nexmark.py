@@ -25,7 +25,7 @@ QUERIES = "q18 q19 q5 q17 q11 q20 q4 q0 q1 q7 q12 q8 q3 q2".split()
 INPUT_TOPIC = "events"
 PARTITION_COUNT = 8
 WORKER_COUNT = 2
-WARM_UP_FRACTION = 1 / 3
+WARM_UP_FRACTION = 0.4
 PORTS_PER_LANE = 100
 SAMPLE_INTERVAL_SECONDS = 0.2
 COLUMNS = ["ns_per_event", "coordinator_ns_per_event", "compiler_ns_per_event", "total_cpu_seconds", "total_seconds"]
@@ -34,7 +34,7 @@ parser = argparse.ArgumentParser(description=__doc__)
 parser.add_argument("output_directory", type=Path)
 parser.add_argument("--queries", nargs="+", choices=QUERIES, default=QUERIES)
 parser.add_argument("--systems", nargs="+", choices=["keyflow", "flink"], default=["keyflow", "flink"])
-parser.add_argument("--event-count", type=int, default=48_000_000)
+parser.add_argument("--event-count", type=int, default=40_000_000)
 parser.add_argument("--lanes", nargs="+", default=["0-3"], metavar="CORES",
                     help="the cores of each cluster that runs at the same time")
 parser.add_argument("--load-cores", default="4-7", help="the cores of Kafka, the generator and the checker")
