@@ -23,6 +23,7 @@ Design decisions with their measurements and failed options. [docs/](../docs/arc
 | | [cold-path](cold-path.md) | Timers, handshakes and class loading in a recovery |
 | | [throughput](throughput.md) | Throughput and freshness of the data plane |
 | | [cost-per-scan](cost-per-scan.md) | The CPU time of a scan in 0.3.0: batching, Avro, allocation, and what remains |
+| | [nexmark](nexmark.md) | Nexmark against Flink: each gain, and what separates it from the target |
 | | [dense-with-backups](dense-with-backups.md) | The CPU time, memory and query latency of large workers, and 0.2.0 against c92d8e4 |
 | | [attempt-preview](attempt-preview.md) | Preparing a recovery on a suspicion, and queries that wait for it |
 | | [waiting-reads](waiting-reads.md) | Reads after a position, saved reads, and large reads that do not pause their task |

@@ -1,5 +1,7 @@
 package io.keyflow.connectors.kafka;
 
+import static java.util.Objects.requireNonNull;
+
 import io.keyflow.api.format.TopicRecord;
 import java.lang.reflect.Field;
 import java.util.ArrayList;
@@ -45,7 +47,7 @@ final class OpenBatches {
     try {
       Field field = KafkaProducer.class.getDeclaredField("accumulator");
       field.setAccessible(true);
-      accumulator = (RecordAccumulator) field.get(producer);
+      accumulator = (RecordAccumulator) requireNonNull(field.get(producer));
     } catch (ReflectiveOperationException e) {
       throw new LinkageError("Cannot use the accumulator of this version of Kafka's producer", e);
     }
