@@ -135,7 +135,7 @@ public final class HistoryRecorder implements LeaderComponent, LogKeepAlive.Payl
       return () -> {};
     }
     if (!newSamples.isEmpty()) {
-      SampleRetention.planChanges(storedHistory.get().getSamplesList(), update);
+      SampleRetention.planChanges(storedHistory.get().getSamplesList(), context.getWallMillis(), update);
     }
     command.setRecordHistory(update.setSequence(++sequence));
     return () -> {

@@ -10,7 +10,7 @@ import java.util.List;
 
 /**
  * Bounds the samples. A tier that has too many, or too many bytes, merges its oldest into one of
- * the next tier, and the last tier removes them. No clock is read, so neither a stop of the cluster
+ * the next tier, and the last tier removes them. Age does not count, so neither a stop of the cluster
  * nor a wrong clock expires a sample. Samples are never merged across a gap, or with those whose
  * rates are unknown.
  */
@@ -30,7 +30,7 @@ final class SampleRetention {
   private SampleRetention() {}
 
   /** Adds the merges and removals that {@code samples} are due for. */
-  static void planChanges(List<StoredSample> samples, HistoryUpdate.Builder update) {
+  static void planChanges(List<StoredSample> samples, long nowMillis, HistoryUpdate.Builder update) {
     for (int tier = 0; tier < TIERS.size(); tier++) {
       Deque<StoredSample> remaining = new ArrayDeque<>();
       for (StoredSample sample : samples) {
@@ -39,7 +39,10 @@ final class SampleRetention {
         }
       }
       for (int count = 0; count < MAX_CHANGES_PER_TIER && isOverLimit(remaining, tier); count++) {
-        if (tier == TIERS.size() - 1) {
+        if (remaining.getLast().getStartTimeMillis() > nowMillis) {
+          // A leader's clock was ahead. Its samples would never become the oldest.
+          update.addRemovedSampleTimesMillis(remaining.removeLast().getStartTimeMillis());
+        } else if (tier == TIERS.size() - 1) {
           update.addRemovedSampleTimesMillis(remaining.removeFirst().getStartTimeMillis());
         } else {
           update.addSamples(Samples.mergeSamples(takeOldestGroup(remaining, tier + 1), tier + 1));

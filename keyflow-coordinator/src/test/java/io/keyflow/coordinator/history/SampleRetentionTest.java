@@ -81,6 +81,18 @@ class SampleRetentionTest {
     assertThat(history.getSamples(0).getStartTimeMillis()).isEqualTo(startMillis);
   }
 
+  @Test
+  void regainsItsResolutionAfterSuchALeader() {
+    nowMillis += 365 * 24 * HOUR_MILLIS;
+    recordSamples(7 * HOUR_MILLIS, createSample(1, 0));
+
+    nowMillis -= 365 * 24 * HOUR_MILLIS;
+    recordSamples(3 * HOUR_MILLIS, createSample(1, 0));
+
+    assertThat(getDurationAt(nowMillis - 600_000)).isEqualTo(5000);
+    assertThat(getDurationAt(nowMillis - 2 * HOUR_MILLIS)).isEqualTo(60_000);
+  }
+
   private void recordSamples(long durationMillis, StoredSample values) {
     for (long endMillis = nowMillis + durationMillis; nowMillis < endMillis; nowMillis += 5000) {
       HistoryUpdate.Builder update =
@@ -90,7 +102,7 @@ class SampleRetentionTest {
                   values.toBuilder()
                       .setStartTimeMillis(nowMillis)
                       .setEndTimeMillis(nowMillis + 5000));
-      SampleRetention.planChanges(history.getSamplesList(), update);
+      SampleRetention.planChanges(history.getSamplesList(), nowMillis, update);
       history = HistoryTransitions.applyUpdate(history, update.build());
     }
   }
