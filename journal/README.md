@@ -141,5 +141,7 @@ Design decisions with their measurements and failed options. [docs/](../docs/arc
 | | [audit-queries](audit-queries.md) | Reply order, io_uring, slow views and the checks of the benchmarks |
 | | [audit-availability](audit-availability.md) | Limits on refused keys, and faults of one input or component on real processes |
 | | [audit-new-user](audit-new-user.md) | The README, the distribution, the tutorial and the dashboard, as a new user meets them |
+| | [bottleneck](bottleneck.md) | Each task's busy time, its cost, and the rule that names the slow operator |
+| | [history](history.md) | Keeping the load and the incidents in the periodic log entry |
 | | [dashboard-diagnosis](dashboard-diagnosis.md) | The job's graph, charts from the history, and values that are not current |
 | | [rejected-records](rejected-records.md) | Output that a sink refuses, and exactly-once replays of rejected records |

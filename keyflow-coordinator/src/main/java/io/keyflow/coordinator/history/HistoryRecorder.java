@@ -135,7 +135,8 @@ public final class HistoryRecorder implements LeaderComponent, LogKeepAlive.Payl
       return () -> {};
     }
     if (!newSamples.isEmpty()) {
-      SampleRetention.planChanges(storedHistory.get().getSamplesList(), context.getWallMillis(), update);
+      SampleRetention.planChanges(
+          storedHistory.get().getSamplesList(), context.getWallMillis(), update);
     }
     command.setRecordHistory(update.setSequence(++sequence));
     return () -> {

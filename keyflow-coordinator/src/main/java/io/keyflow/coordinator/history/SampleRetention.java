@@ -10,9 +10,9 @@ import java.util.List;
 
 /**
  * Bounds the samples. A tier that has too many, or too many bytes, merges its oldest into one of
- * the next tier, and the last tier removes them. Age does not count, so neither a stop of the cluster
- * nor a wrong clock expires a sample. Samples are never merged across a gap, or with those whose
- * rates are unknown.
+ * the next tier, and the last tier removes them. Age does not count, so neither a stop of the
+ * cluster nor a wrong clock expires a sample. Samples are never merged across a gap, or with those
+ * whose rates are unknown.
  */
 final class SampleRetention {
   static final long SAMPLE_MILLIS = 5000;
@@ -30,7 +30,8 @@ final class SampleRetention {
   private SampleRetention() {}
 
   /** Adds the merges and removals that {@code samples} are due for. */
-  static void planChanges(List<StoredSample> samples, long nowMillis, HistoryUpdate.Builder update) {
+  static void planChanges(
+      List<StoredSample> samples, long nowMillis, HistoryUpdate.Builder update) {
     for (int tier = 0; tier < TIERS.size(); tier++) {
       Deque<StoredSample> remaining = new ArrayDeque<>();
       for (StoredSample sample : samples) {
