@@ -12,6 +12,7 @@ import io.keyflow.api.Stage;
 import io.keyflow.api.codec.Codecs;
 import io.keyflow.api.evolution.JobComparison;
 import io.keyflow.api.evolution.Removals;
+import io.keyflow.api.time.EventTime;
 import io.keyflow.api.time.TimeDomain;
 import io.keyflow.api.window.WindowResult;
 import io.keyflow.api.window.Windows;
@@ -73,6 +74,32 @@ class WindowStageTest {
       assertThat(TimedEvent.listOutput(harness))
           .containsExactly("2 at 9", "3 at 19", "3 at 29", "1 at 39");
       assertThat(harness.getRejectedRecords()).isEmpty();
+    }
+  }
+
+  @Test
+  void finishesLongChainsOfTimersAtTheEndOfBoundedInput() {
+    Job job =
+        builder ->
+            TimedEvent.writeWithTimestamps(
+                builder
+                    .readJson("events", TimedEvent.class)
+                    .withEventTime(EventTime.of(TimedEvent::time, ofMillis(0)))
+                    .withBoundedInput()
+                    .keyBy(TimedEvent::key, Long.class, TimedEvent::id)
+                    .aggregateWindows(
+                        "sums",
+                        Windows.ofSliding(ofMillis(5000), ofMillis(1)),
+                        Codecs.LONG,
+                        () -> 0L,
+                        Long::sum,
+                        Long::sum)
+                    .map(result -> result.value().toString()));
+    try (var harness = new JobHarness(job)) {
+      sendEvents(harness, "events", 7);
+      harness.endInput("events");
+      assertThat(TimedEvent.listOutput(harness)).hasSize(5000).endsWith("7 at 5006");
+      assertThat(harness.queryJson("sums", "k")).isEmpty();
     }
   }
 
