@@ -72,10 +72,12 @@ watermark carries the time up to which its idle partitions are confirmed empty, 
 A split's first event is a jump from no time at all, so every job waited the whole jump delay for its first watermark, and a backfill with gaps trailed its reader by 20 s throughout.
 The delay waits for contradicting records, which a backlog supplies much faster than live input. Two rules use that:
 
-- The first jump is trusted after a twentieth of the delay, once the split has had 10 events that are too old to be live input. It has its own entry, so a wrong record just after it still waits the whole delay.
+- A stage follows the first jump after the delay divided by a fifth of the split's events that are too old to be live input, and by at most 20, if no split is idle. It has its own entry, so a wrong record just after it still waits the whole delay.
 - Each old event of a backlog counts as 2 ms of reading, so a jump is trusted after 10,000 further events. Stored ages include that time, and no format changed.
 
-The cost: 10 wrong events that are alone at the start of every active partition for a second, or 10,000 in a row within a backlog, are now trusted. Both limits grow with `source.time-jump-delay`, except the count of 10.
+The cost: 100 wrong events that are alone at the start of every active partition for a second, or 10,000 in a row within a backlog, are now trusted. Both limits grow with `source.time-jump-delay`, except the count of 100.
 With Kafka, 4 partitions and 4,000 events of two days ago, the first timer fired 1.1 s after the last write instead of 20.7 s (one run each, busy machine).
 A first version also shortened the first jump of live input, which `ScheduleScenarioTest` requires to wait; live input keeps the whole delay.
+In a second version the split itself trusted its first jump after 10 events and a second. An independent tester (a model) wrote a backfill to two idle partitions, 3 s apart, and 1,980 of the second one's 2,000 events were late;
+12 wrong events before a pause of 3 s made all others late. So the split now only reports the backfill, the stage decides, and fewer events need a longer delay.
 Trusting the first event at once was rejected, because it can be the wrong one. The last 10,000 events of a backlog with gaps still wait for the delay, unless the input is bounded.

@@ -52,6 +52,7 @@ final class ShuffleCodec {
   private static final int MAX_FIELD_BYTES = 64;
 
   private static final List<PauseRequest> PAUSE_REQUESTS = List.of(PauseRequest.values());
+  private static final List<Watermark.Backfill> BACKFILLS = List.of(Watermark.Backfill.values());
 
   private final ByteBufAllocator allocator;
   private final BatchPool pool;
@@ -248,10 +249,11 @@ final class ShuffleCodec {
         .writeLong(watermark.timerLimitMillis())
         .writeLong(watermark.firstJumpMillis())
         .writeLong(watermark.eventMillis())
-        .writeLong(watermark.endMillis());
+        .writeLong(watermark.endMillis())
+        .writeByte(watermark.backfill().ordinal());
   }
 
-  private static Watermark decodeWatermark(ByteBuf frame) {
+  private static Watermark decodeWatermark(ByteBuf frame) throws IOException {
     return new Watermark(
         frame.readLong(),
         frame.readBoolean(),
@@ -259,6 +261,14 @@ final class ShuffleCodec {
         frame.readLong(),
         frame.readLong(),
         frame.readLong(),
-        frame.readLong());
+        frame.readLong(),
+        decodeBackfill(frame.readUnsignedByte()));
+  }
+
+  private static Watermark.Backfill decodeBackfill(int ordinal) throws IOException {
+    if (ordinal >= BACKFILLS.size()) {
+      throw new IOException("A watermark has the unknown backfill state " + ordinal);
+    }
+    return BACKFILLS.get(ordinal);
   }
 }

@@ -54,6 +54,27 @@ class DataflowLatenessTest {
   }
 
   @Test
+  void followsABackfillEarlyOnlyOnceNoPartitionIsIdle() {
+    cluster.source.addSplit();
+    cluster.startJob(
+        job -> countPunctualEvents(readEvents(job).withEventTime(EVENT_TIME)), 2, Map.of());
+    long startMillis = cluster.events.getWallMillis() - Duration.ofDays(2).toMillis();
+    cluster.advanceMillis(13_000);
+
+    for (int partition = 0; partition < 2; partition++) {
+      for (int index = 0; index < 200; index++) {
+        cluster.source.appendRecord(partition, formatEvent(startMillis + 100L * index));
+      }
+      cluster.advanceMillis(3000);
+    }
+
+    cluster.takeCheckpoint();
+    assertThat(cluster.readCount(0, KEY)).isEqualTo(400);
+    assertThat(cluster.saved.getClocks("punctual").getEventTimeMillis())
+        .isEqualTo(startMillis + 19_900 - 101);
+  }
+
+  @Test
   void advancesWhileSomeNewPartitionIsAlwaysInItsFirstJump() {
     assertAdvanceWithNewPartitions(1, /* staysActive= */ false);
   }

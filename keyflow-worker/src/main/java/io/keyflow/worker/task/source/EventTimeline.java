@@ -11,7 +11,7 @@ import java.util.List;
  * timestamp more than {@code maxStepMillis} after its predecessors is a jump: the end of a gap in
  * the input, or a wrong clock. A later timestamp that returns to the time before the jump cancels
  * it. A jump that lasts for {@code jumpDelayNanos} is trusted, with all that followed it. The
- * split's first timestamp is a jump too, which a backfill confirms sooner.
+ * split's first timestamp is a jump too, which a stage can follow sooner in a backfill.
  *
  * <p>Invariants: the trusted time never decreases; {@code origins} ascends, and its first element
  * is the trusted time.
@@ -24,10 +24,10 @@ final class EventTimeline {
   /** Jumps that are closer together than this fraction of the delay share an entry. */
   private static final int ENTRIES_PER_DELAY = 16;
 
-  /** The first jump needs only this fraction of the delay, after that many old events. */
-  private static final int DELAYS_PER_FIRST_DELAY = 20;
+  /** Each such number of old events divides the delay in which a backfill is confirmed. */
+  private static final int OLD_EVENTS_PER_DIVISOR = 5;
 
-  private static final int MIN_OLD_EVENT_COUNT = 10;
+  private static final int MAX_DELAY_DIVISOR = 20;
 
   private final long maxDisorderMillis;
   private final long maxStepMillis;
@@ -81,6 +81,17 @@ final class EventTimeline {
     oldEventCount++;
   }
 
+  /**
+   * Returns whether the first jump is pending, and has lasted for the part of the delay that its
+   * number of old events requires.
+   */
+  boolean isBackfillConfirmed() {
+    int divisor = Math.clamp(oldEventCount / OLD_EVENTS_PER_DIVISOR, 1, MAX_DELAY_DIVISOR);
+    return jumpCount > 0
+        && origins[0] == NONE
+        && readingNanos - jumpNanos[0] >= jumpDelayNanos / divisor;
+  }
+
   /** Cancels all jumps, and raises the trusted time to {@code timestamp}. */
   void trustTimestamp(long timestamp) {
     headMillis = Math.max(getTrustedMillis(), timestamp);
@@ -90,7 +101,7 @@ final class EventTimeline {
   /** Adds time in which a contradicting record would have been read. */
   void addReadingTime(long durationNanos) {
     readingNanos += durationNanos;
-    while (jumpCount > 0 && readingNanos - jumpNanos[0] >= computeOldestJumpDelayNanos()) {
+    while (jumpCount > 0 && readingNanos - jumpNanos[0] >= jumpDelayNanos) {
       jumpCount--;
       System.arraycopy(origins, 1, origins, 0, jumpCount);
       System.arraycopy(jumpNanos, 1, jumpNanos, 0, jumpCount);
@@ -121,12 +132,6 @@ final class EventTimeline {
           .setOriginMillis(origins[index])
           .setAgeMillis(NANOSECONDS.toMillis(readingNanos - jumpNanos[index]));
     }
-  }
-
-  private long computeOldestJumpDelayNanos() {
-    return origins[0] == NONE && oldEventCount >= MIN_OLD_EVENT_COUNT
-        ? jumpDelayNanos / DELAYS_PER_FIRST_DELAY
-        : jumpDelayNanos;
   }
 
   /** The first jump has its own entry, because a later one must not share its shorter delay. */

@@ -167,13 +167,17 @@ final class SplitWatermark {
   /** Returns the watermark in the form that {@link Watermark#applyFirstJumps} needs. */
   Watermark getMergeableWatermark() {
     Watermark watermark = getWatermark();
-    if (watermark.isIdle() || watermark.millis() != Long.MIN_VALUE) {
+    if (watermark.isIdle()) {
+      return watermark.delayBackfills();
+    }
+    if (watermark.millis() != Long.MIN_VALUE) {
       return watermark;
     }
     // A file's header can precede its first event.
     long firstMillis = timeline.getNextTrustedMillis();
     return Watermark.ofFirstJump(
-        subtractDisorder(isUnsetOrInSeconds(firstMillis) ? timeline.getHeadMillis() : firstMillis));
+        subtractDisorder(isUnsetOrInSeconds(firstMillis) ? timeline.getHeadMillis() : firstMillis),
+        timeline.isBackfillConfirmed());
   }
 
   /** Returns the watermark of a split that has no further events. */

@@ -74,14 +74,26 @@ class SplitWatermarkTest {
   @Test
   void givesABackfillAWatermarkAfterASecondDespiteWrongFirstAndLastRecords() {
     addEvent(BACKLOG_START + 47 * HOUR);
-    for (int index = 0; index <= 20; index++) {
+    for (int index = 0; index <= 100; index++) {
       addEvent(BACKLOG_START + index);
     }
     addEvent(BACKLOG_START + 47 * HOUR);
 
     pollFor(1000, _ -> {});
 
-    assertThat(getWatermark()).isEqualTo(BACKLOG_START + 20 - DISORDER - 1);
+    assertThat(split.getMergeableWatermark().applyFirstJumps().millis())
+        .isEqualTo(BACKLOG_START + 100 - DISORDER - 1);
+  }
+
+  @Test
+  void followsNoFewWrongRecordsThatPrecedeAPauseOfABackfill() {
+    for (int index = 0; index < 12; index++) {
+      addEvent(BACKLOG_START + HOUR + index);
+    }
+
+    pollFor(5000, _ -> {});
+
+    assertThat(split.getMergeableWatermark().applyFirstJumps().millis()).isEqualTo(Long.MIN_VALUE);
   }
 
   @Test
