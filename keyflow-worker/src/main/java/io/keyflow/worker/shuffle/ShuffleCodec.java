@@ -250,7 +250,7 @@ final class ShuffleCodec {
         .writeLong(watermark.firstJumpMillis())
         .writeLong(watermark.eventMillis())
         .writeLong(watermark.endMillis())
-        .writeByte(watermark.backfill().ordinal());
+        .writeByte(BACKFILLS.indexOf(watermark.backfill()));
   }
 
   private static Watermark decodeWatermark(ByteBuf frame) throws IOException {
