@@ -58,6 +58,33 @@ class PendingEventsTest {
   }
 
   @Test
+  void reportsNoDelayThatALaterStageCauses() {
+    sendEvents("a", "first");
+    test.operator.advanceJobTime(5000);
+
+    held.getAsyncCalls().setPaused(true);
+    assertThat(held.getSummary().callDelay()).isEmpty();
+    held.getAsyncCalls().setPaused(false);
+    test.outputCapacity = 0;
+    assertThat(held.getSummary().callDelay()).isEmpty();
+  }
+
+  /** Q3. */
+  @Test
+  void lowersTheInputTimesOfPendingEventsWhenASourceFindsABacklog() {
+    held.setReadUpTo(20_000, Duration.ofSeconds(20).toNanos());
+    sendEvents("a", "first", "second");
+    held.setReadUpTo(1000, Duration.ofSeconds(1).toNanos());
+    held.setReadUpTo(30_000, Duration.ofSeconds(30).toNanos());
+    sendEvents("a", "third");
+
+    completeCalls(0);
+    assertThat(held.getReadUpToLimitMillis()).isEqualTo(1000);
+    completeCalls(1);
+    assertThat(held.getReadUpToLimitMillis()).isEqualTo(30_000);
+  }
+
+  @Test
   void startsNoCallWhilePausedAndEmitsNoResultWhileTheOutputIsFull() {
     sendEvents("a", "first");
     held.getAsyncCalls().setPaused(true);

@@ -125,10 +125,7 @@ public final class HeldEventController implements LeaderComponent {
             new WaitReason(
                 WaitReason.Code.HELD_EVENTS_FULL,
                 member.getName(),
-                ("Input is paused, because a task has reached worker.held-events-size or its limit of threads that do"
-                        + " not return. The worker holds %d bytes and has %d such threads. Input resumes as asynchronous calls complete. For failed events, fix the job or run"
-                        + " `keyflow rejected set-aside --kind held`. Only a restart of the worker ends those threads.")
-                    .formatted(held.getSizeBytes(), held.getAbandonedThreadCount())));
+                describeInputPause(held)));
       } else if (held.getAbandonedThreadCount() > 0) {
         reasons.add(
             new WaitReason(
@@ -151,6 +148,18 @@ public final class HeldEventController implements LeaderComponent {
                           .findFirst()
                           .orElse("one whose events are being applied"))));
     }
+  }
+
+  private static String describeInputPause(HeldStatistics held) {
+    String advice =
+        held.getKeyCount() == 0
+            ? "It resumes as asynchronous calls complete."
+            : "Fix the job or its service, or run `keyflow rejected set-aside --kind held`.";
+    return held.getAbandonedThreadCount() == 0
+        ? "Input is paused, because a task has reached worker.held-events-size. The worker holds %d bytes. %s"
+            .formatted(held.getSizeBytes(), advice)
+        : "Input is paused, because a task has reached worker.held-events-size or its limit of threads that do not return. The worker holds %d bytes and has %d such threads, which only its restart ends. %s"
+            .formatted(held.getSizeBytes(), held.getAbandonedThreadCount(), advice);
   }
 
   /**

@@ -164,8 +164,11 @@ public final class CallScheduler<O> implements AsyncCalls {
     return runningCallCount;
   }
 
-  /** Describes the oldest pending event, in time proportional to the capacity. */
+  /** Describes the oldest pending event, in time proportional to the capacity. Empty while paused. */
   public Optional<Backlog> findBacklog() {
+    if (isPaused) {
+      return Optional.empty();
+    }
     return Stream.concat(
             Stream.ofNullable(waitingKeys.isEmpty() ? null : waitingKeys.first()),
             callsByDeadline.stream().map(call -> call.keyCalls))
@@ -176,7 +179,7 @@ public final class CallScheduler<O> implements AsyncCalls {
                 new Backlog(
                     oldest.key,
                     oldest.firstArrival.jobMillis(),
-                    callCount >= capacity,
+                    callCount >= capacity || !waitingKeys.isEmpty(),
                     recentFailure));
   }
 

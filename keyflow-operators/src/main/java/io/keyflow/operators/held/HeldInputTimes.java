@@ -37,6 +37,10 @@ final class HeldInputTimes {
     return presentMillis;
   }
 
+  long getPresentNanos() {
+    return presentNanos;
+  }
+
   /** Remembers the present monotonic time until its last key is removed. */
   void retainPresentTime() {
     retainTime(presentMillis, presentNanos);

@@ -90,6 +90,25 @@ final class HeldKeyStorage {
     writeHeader(key, header);
   }
 
+  /** Lowers the input time of every event and key of a {@code mapAsync} stage to {@code maxMillis}. */
+  void limitInputTimes(long maxMillis) {
+    for (GroupedKey key : store.getHeldEntries().scanKeys()) {
+      HeldKey header = readHeader(key);
+      for (long sequence = header.firstSequence; sequence < header.nextSequence; sequence++) {
+        HeldItem.Event event = requireNonNull(readEvent(key, sequence));
+        if (event.readUpToMillis() > maxMillis) {
+          HeldItem.Event limited = event.withInputTimes(maxMillis, event.clocks().processingTime());
+          store.getHeldEntries().writeEvent(key, sequence, limited.toBytes());
+        }
+      }
+      if (header.readUpToMillis > maxMillis) {
+        inputTimes.replaceKeyTime(header.readUpToMillis, maxMillis);
+        header.readUpToMillis = maxMillis;
+        writeHeader(key, header);
+      }
+    }
+  }
+
   /** Counts a key as deferred again, because its failed item has been resolved. */
   void resumeDeferral(HeldKey header) {
     deferredKeyCount += header.isDeferred() ? 0 : 1;

@@ -99,7 +99,7 @@ public final class HeldKeys<O> implements HeldEvents {
 
   /** Discards all calls, because the store is rolled back or closed. */
   public void discardCalls() {
-    asyncCalls.discardAllCalls();
+    pending.discardCalls();
     invalidateIndexes();
   }
 
@@ -293,6 +293,9 @@ public final class HeldKeys<O> implements HeldEvents {
   @Override
   public void setReadUpTo(long wallMillis, long timeNanos) {
     storage.getInputTimes().setPresentTime(wallMillis, timeNanos);
+    if (areIndexesValid) {
+      pending.correctInputTimes();
+    }
   }
 
   @Override

@@ -28,12 +28,18 @@ final class PendingEvents<O> {
 
   private static final int MIN_REPORTED_DELAY_SECONDS = 5;
 
+  /** A smaller decrease of the input's time is within the resolution of the lag (Q3). */
+  private static final long MIN_CORRECTION_NANOS = 250_000_000;
+
   private final StageNode<O> stage;
   private final @Nullable AsyncMapping<?, O> mapping;
   private final StageOperator<O> operator;
   private final HeldKeyStorage storage;
   private final HeldEventConverter<O> converter;
   private final CallScheduler<O> calls;
+
+  /** The greatest input time that an event has got since the last rollback or correction. */
+  private long maxInputNanos = Long.MIN_VALUE;
 
   /** {@code firstCallListener} gets each key whose first event can be applied. */
   PendingEvents(
@@ -67,12 +73,13 @@ final class PendingEvents<O> {
     return isStageAsync() ? (long) COUNTED_BYTES_PER_KEY * storage.getKeyCount() : 0;
   }
 
-  /** Returns why events have been pending for long, or empty text if none has. */
+  /** Returns why events have been pending for long, or empty text if none has or a later stage is the cause. */
   String describeDelay() {
     long maxArrivalMillis =
         operator.getJobTimeMillis() - SECONDS.toMillis(MIN_REPORTED_DELAY_SECONDS);
     return calls
         .findBacklog()
+        .filter(_ -> !operator.getCaller().getOutput().isFull())
         .filter(backlog -> backlog.arrivalJobMillis() <= maxArrivalMillis)
         .map(
             backlog ->
@@ -96,6 +103,7 @@ final class PendingEvents<O> {
   void addEvent(GroupedKey key, HeldKey header, HeldItem.Event event, long readUpToMillis) {
     HeldItem.Event timedEvent = event.withInputTimes(readUpToMillis, calls.getInputDueMillis());
     storage.getInputTimes().rememberPresentTime();
+    maxInputNanos = Math.max(maxInputNanos, storage.getInputTimes().getPresentNanos());
     storage.storeItem(key, header, timedEvent);
     storage.writeHeader(key, header);
     if (header.failureCount == 0 && !calls.tryExtendRequest(key, header.nextSequence)) {
@@ -106,6 +114,27 @@ final class PendingEvents<O> {
               ? timedEvent
               : requireNonNull(storage.readFirstEvent(key, header)));
     }
+  }
+
+  /**
+   * Follows a decrease of the input's time. A source learns only from a split's first records that
+   * it has a backlog, so the events that have arrived since its start are older than they seemed.
+   */
+  void correctInputTimes() {
+    HeldInputTimes times = storage.getInputTimes();
+    if (times.getPresentMillis() > 0
+        && times.getPresentNanos() < maxInputNanos
+        && maxInputNanos - times.getPresentNanos() >= MIN_CORRECTION_NANOS) {
+      maxInputNanos = times.getPresentNanos();
+      times.rememberPresentTime();
+      storage.limitInputTimes(times.getPresentMillis());
+    }
+  }
+
+  /** Discards all calls, because the store is rolled back or closed. */
+  void discardCalls() {
+    calls.discardAllCalls();
+    maxInputNanos = Long.MIN_VALUE;
   }
 
   /** Requests the calls of a key that a rollback or a handoff has brought, unless it has failed. */
