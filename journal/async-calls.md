@@ -31,7 +31,7 @@ A rollback or a deployment discards all calls, and a handoff only those of the m
 |---|---|---|
 | Reading `AnswerChecker` | Pending events were excepted from a position like held ones, so a read with `after` could lack an earlier record's result | The offsets end before the first pending event |
 | Seed 4,000,000,059 | A call for input from before a recovery failed after its task had caught up. Timers wait for a held key only during a catch-up, so a later timeout overtook the event | `TimerGate` counts the catch-up until its calls have ended |
-| A bounded backfill with a lost worker (`InputRangeScenarioTest`) | A source first reports the time of its start, and then that of its backlog. Events that had arrived in between kept the first time, so `lag_ms` was too low once they were the last pending ones | A decrease of the input's time lowers the stored times |
+| A bounded backfill with a lost worker (`InputRangeScenarioTest`) | Until a source has passed an end of a new split, its time is an estimate: first its start, then the records' timestamps, of which a wrong one raises it again. Pending events kept such times, so `lag_ms` was too low after the confirmation | A decrease of the input's time lowers the stored times, which alone did not fix the run, and an unconfirmed time never raises them |
 | A heap histogram in an outage | 300,000 pending keys took about 380 bytes of heap each, outside every limit | Each counts 1 KiB towards `worker.held-events-size` |
 | The same run | A lag of 86 s had no wait reason | `CALLS_DELAYED` |
 

@@ -123,9 +123,7 @@ public final class HeldEventController implements LeaderComponent {
       if (held.getInputPaused()) {
         reasons.add(
             new WaitReason(
-                WaitReason.Code.HELD_EVENTS_FULL,
-                member.getName(),
-                describeInputPause(held)));
+                WaitReason.Code.HELD_EVENTS_FULL, member.getName(), describeInputPause(held)));
       } else if (held.getAbandonedThreadCount() > 0) {
         reasons.add(
             new WaitReason(

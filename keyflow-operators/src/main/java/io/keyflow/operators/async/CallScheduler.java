@@ -164,7 +164,9 @@ public final class CallScheduler<O> implements AsyncCalls {
     return runningCallCount;
   }
 
-  /** Describes the oldest pending event, in time proportional to the capacity. Empty while paused. */
+  /**
+   * Describes the oldest pending event, in time proportional to the capacity. Empty while paused.
+   */
   public Optional<Backlog> findBacklog() {
     if (isPaused) {
       return Optional.empty();

@@ -90,7 +90,9 @@ final class HeldKeyStorage {
     writeHeader(key, header);
   }
 
-  /** Lowers the input time of every event and key of a {@code mapAsync} stage to {@code maxMillis}. */
+  /**
+   * Lowers the input time of every event and key of a {@code mapAsync} stage to {@code maxMillis}.
+   */
   void limitInputTimes(long maxMillis) {
     for (GroupedKey key : store.getHeldEntries().scanKeys()) {
       HeldKey header = readHeader(key);

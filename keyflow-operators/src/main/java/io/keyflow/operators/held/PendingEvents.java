@@ -73,7 +73,10 @@ final class PendingEvents<O> {
     return isStageAsync() ? (long) COUNTED_BYTES_PER_KEY * storage.getKeyCount() : 0;
   }
 
-  /** Returns why events have been pending for long, or empty text if none has or a later stage is the cause. */
+  /**
+   * Returns why events have been pending for long, or empty text if none has or a later stage is
+   * the cause.
+   */
   String describeDelay() {
     long maxArrivalMillis =
         operator.getJobTimeMillis() - SECONDS.toMillis(MIN_REPORTED_DELAY_SECONDS);

@@ -37,6 +37,7 @@ final class HeldEventDriver {
   private long consecutiveFailureCount;
   private long lastLimitMillis = Long.MAX_VALUE;
   private long limitNanos;
+  private long latestReadUpToNanos = Long.MAX_VALUE;
 
   /**
    * {@code initialReadUpToMillis} applies until the input's time is known. It is 0 if it is unknown
@@ -53,9 +54,14 @@ final class HeldEventDriver {
   /**
    * Sets the {@link Progress#readUpToNanos} of the task's input. An earlier bound stays valid while
    * that is unknown.
+   *
+   * @param mayOnlyDecrease whether the time is an unconfirmed estimate, which a wrong timestamp can
+   *     raise, and which pending events would keep after the confirmation
    */
-  void setReadUpToNanos(long readUpToNanos) {
-    if (readUpToNanos != Progress.UNKNOWN_TIME) {
+  void setReadUpToNanos(long readUpToNanos, boolean mayOnlyDecrease) {
+    if (readUpToNanos != Progress.UNKNOWN_TIME
+        && !(mayOnlyDecrease && readUpToNanos > latestReadUpToNanos)) {
+      latestReadUpToNanos = readUpToNanos;
       heldEvents.setReadUpTo(clock.convertToClusterMillis(readUpToNanos), readUpToNanos);
     }
   }

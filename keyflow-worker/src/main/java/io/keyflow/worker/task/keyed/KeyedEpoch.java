@@ -2,6 +2,7 @@ package io.keyflow.worker.task.keyed;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import io.keyflow.api.graph.AsyncMapping;
 import io.keyflow.operators.KeyedOperator;
 import io.keyflow.operators.async.AsyncCalls;
 import io.keyflow.operators.held.HeldEvents;
@@ -410,7 +411,10 @@ final class KeyedEpoch<O> {
     if (hasLagDropped) {
       epoch.listener().onLagDropped();
     }
-    heldEventDriver.setReadUpToNanos(readUpToNanos);
+    heldEventDriver.setReadUpToNanos(
+        readUpToNanos,
+        definition.stage().timerFunction() instanceof AsyncMapping
+            && progress.dueMillis() == Progress.UNKNOWN_TIME);
     isProgressPending = true;
     timerWaits.recordWatermark(progress.eventTime().applyFirstJumps(), clock.getElapsedNanos());
     inputWatermark =
