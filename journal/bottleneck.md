@@ -39,6 +39,7 @@ Backpressure alone fails too. That stage's source showed none for the first 10 s
 - After a hot key had gone, the last task to work off its queue looked twice as slow per record, and its worker was blamed. A dominant key now explains a slow task first, and `slowest_worker` must last 6 s.
 - Sampling every seventh record for a second missed hot keys below about 100 records/s. The first 64 records of an interval are now all sampled, and a quiet task's window grows to 15 s.
   That listed keys of an even load by chance (1.9/s shown as 6/s), so a count must now exceed twice the mean by five standard deviations, or be a fifth of the samples.
+- A process that was stopped for two thirds of each 300 ms was not the `slowest_worker` after 13 s. Stalls far above the median now name it too.
 - A sink's first publication took over 3 s and counted as a delay. The threshold is 5 s.
 
 A key whose events are rare but expensive is not named, because keys are sampled by count. It shows as `SLOW_WORKER`, and the straggler detector can move it once.

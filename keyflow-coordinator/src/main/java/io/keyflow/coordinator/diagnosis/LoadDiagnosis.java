@@ -29,6 +29,9 @@ public final class LoadDiagnosis implements LeaderComponent {
   /** Longer than the averages, in which the last task to work off a backlog looks slow. */
   private static final long MIN_SLOW_MILLIS = 6000;
 
+  private static final double MIN_STALL_FRACTION = 0.1;
+  private static final double MIN_STALL_FRACTION_OVER_MEDIAN = 4;
+
   /** The fields of these names in {@link ClusterStatus}. */
   public record Result(
       List<OperatorStatus> operators,
@@ -102,7 +105,7 @@ public final class LoadDiagnosis implements LeaderComponent {
             meter.getLoad(context.getNowNanos()).ifPresent(load -> sinkLoads.put(sink, load)));
     List<OperatorStatus> operators =
         graph.map(job -> OperatorGraph.listOperators(job, workers, sinkLoads)).orElse(List.of());
-    Optional<String> found = BottleneckFinder.findSlowWorker(operators, workers);
+    Optional<String> found = findStallingWorker().or(() -> BottleneckFinder.findSlowWorker(operators, workers));
     if (!found.equals(slowWorker)) {
       slowWorker = found;
       slowSinceNanos = context.getNowNanos();
@@ -116,6 +119,27 @@ public final class LoadDiagnosis implements LeaderComponent {
             .or(() -> found.filter(_ -> context.getMillisSince(slowSinceNanos) >= MIN_SLOW_MILLIS))
             .orElse(null),
         listHotKeys(workers));
+  }
+
+  /** Includes the suspects, because a stalling process is often one. */
+  private Optional<String> findStallingWorker() {
+    List<WorkerSession> owners =
+        membership.listOwners().stream()
+            .filter(owner -> !owner.hasFailed())
+            .sorted(Comparator.comparingDouble(LoadDiagnosis::getStallFraction))
+            .toList();
+    if (owners.isEmpty()) {
+      return Optional.empty();
+    }
+    double medianFraction = getStallFraction(owners.get((owners.size() - 1) / 2));
+    double minFraction = Math.max(MIN_STALL_FRACTION, MIN_STALL_FRACTION_OVER_MEDIAN * medianFraction);
+    return Optional.of(owners.getLast())
+        .filter(owner -> getStallFraction(owner) >= minFraction)
+        .map(WorkerSession::getName);
+  }
+
+  private static double getStallFraction(WorkerSession worker) {
+    return worker.getRates().queryStallFraction();
   }
 
   private static List<HotKeyStatus> listHotKeys(List<WorkerLoad> workers) {

@@ -1,5 +1,6 @@
 package io.keyflow.tests.simulation;
 
+import java.util.Map;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.tuple;
 import static org.assertj.core.api.Assertions.within;
@@ -111,6 +112,18 @@ class BottleneckScenarioTest extends SimulationScenario {
     assertThat(status.bottleneck().cause()).isEqualTo(Bottleneck.Cause.SLOW_WORKER);
     assertThat(status.bottleneck().worker()).isEqualTo(getWorker(1).getName());
     assertThat(status.slowestWorker()).isEqualTo(getWorker(1).getName());
+  }
+
+  /** Its machine is healthy, and it keeps up with its input. */
+  @Test
+  void namesAWorkerWhoseProcessStallsBeforeItIsRemoved() {
+    startCluster(3, 3, Map.of("recovery.unhealthy-timeout", "60s"));
+
+    events.scheduleRepeatedly(
+        () -> Duration.ofMillis(300), () -> getWorker(1).getProcess().pauseFor(Duration.ofMillis(200)));
+    runForSeconds(12);
+
+    assertThat(driver.getStatus().slowestWorker()).isEqualTo(getWorker(1).getName());
   }
 
   @Test
