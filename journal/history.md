@@ -28,6 +28,8 @@ The first version merged an outage with its healthy neighbors, and the minute's 
 
 Most are conditions of the status that have lasted, so a new leader continues an open one as soon as it sees the condition, and ends the others after 6 s.
 Silent and departed workers are observed between two statuses, because a pause or an eviction can be over within a second.
+An independent fault run found wrong causes: after a restart of all nodes, the successors accepted the dead workers' probes, so those counted as paused; any wait reason explained a lag; and a restore looked like a start.
+A pause now needs an open connection, only reasons that delay the input explain a lag, and a restore is an incident.
 
 An overload first kept the cause at its greatest lag. On a real cluster that moment came after the hot key had gone, and the cause blamed a worker. The cause is now final after 5 s.
 An overload also needed a lag of 2 s, and 25 s of saturation just below that left no trace. A bottleneck that lasts 10 s is now one.

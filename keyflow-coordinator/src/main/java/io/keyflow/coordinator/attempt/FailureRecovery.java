@@ -8,6 +8,7 @@ import io.keyflow.coordinator.leader.StoreAccess;
 import io.keyflow.coordinator.membership.Membership;
 import io.keyflow.coordinator.membership.WorkerSession;
 import io.keyflow.coordinator.source.SplitDiscovery;
+import io.keyflow.coordinator.status.RecoveryTimeline;
 import io.keyflow.coordinator.status.WaitReason;
 import io.keyflow.protocol.control.Assignment;
 import io.keyflow.protocol.id.AttemptId;
@@ -73,7 +74,8 @@ final class FailureRecovery {
     }
     return Optional.of(
         membership.getMembers().isEmpty()
-            ? decideJobStart(new AttemptCause("job start", context.getNowNanos()))
+            ? decideJobStart(
+                new AttemptCause(RecoveryTimeline.JOB_START_CAUSE, context.getNowNanos()))
             : decideNextAttempt(failure, fault));
   }
 

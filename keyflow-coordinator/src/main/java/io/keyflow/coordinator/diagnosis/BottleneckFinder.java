@@ -165,13 +165,17 @@ final class BottleneckFinder {
                 explanation));
   }
 
-  /** Returns a key that has at least {@code minShare} of the rate of the worker's busiest task. */
+  /**
+   * Returns a key that has at least {@code minShare} of its own task's records, and of the rate of
+   * the worker's busiest task. The two can cover different periods.
+   */
   private static Optional<HotKey> findHotKey(
       OperatorStatus operator, WorkerLoad worker, double minShare) {
     double taskRate =
         worker.findOperator(operator.id()).orElseThrow().getBusiestTaskRecordsPerSecond();
     return worker.statistics().getHotKeysList().stream()
         .filter(key -> OperatorIds.getStageId(key.getStage()).equals(operator.id()))
+        .filter(key -> key.getTaskFraction() >= minShare)
         .filter(key -> key.getRecordsPerSecond() >= minShare * taskRate)
         .findFirst();
   }

@@ -105,7 +105,8 @@ public final class LoadDiagnosis implements LeaderComponent {
             meter.getLoad(context.getNowNanos()).ifPresent(load -> sinkLoads.put(sink, load)));
     List<OperatorStatus> operators =
         graph.map(job -> OperatorGraph.listOperators(job, workers, sinkLoads)).orElse(List.of());
-    Optional<String> found = findStallingWorker().or(() -> BottleneckFinder.findSlowWorker(operators, workers));
+    Optional<String> found =
+        findStallingWorker().or(() -> BottleneckFinder.findSlowWorker(operators, workers));
     if (!found.equals(slowWorker)) {
       slowWorker = found;
       slowSinceNanos = context.getNowNanos();
@@ -132,7 +133,8 @@ public final class LoadDiagnosis implements LeaderComponent {
       return Optional.empty();
     }
     double medianFraction = getStallFraction(owners.get((owners.size() - 1) / 2));
-    double minFraction = Math.max(MIN_STALL_FRACTION, MIN_STALL_FRACTION_OVER_MEDIAN * medianFraction);
+    double minFraction =
+        Math.max(MIN_STALL_FRACTION, MIN_STALL_FRACTION_OVER_MEDIAN * medianFraction);
     return Optional.of(owners.getLast())
         .filter(owner -> getStallFraction(owner) >= minFraction)
         .map(WorkerSession::getName);

@@ -111,6 +111,7 @@ public final class HistoryRecorder implements LeaderComponent, LogKeepAlive.Payl
     long nowMillis = context.getWallMillis();
     List<Condition> conditions = workerIncidents.observeWorkers(nowMillis);
     jobIncidents.observeDeployment(nowMillis);
+    jobIncidents.observeRestore(context.getMetadata(), nowMillis);
     boolean isRecovering =
         !MetadataQueries.isServing(context.getMetadata()) || !membership.getSuspects().isEmpty();
     if (context.getMillisSince(lastStatusNanos)
@@ -152,7 +153,11 @@ public final class HistoryRecorder implements LeaderComponent, LogKeepAlive.Payl
     boolean expectsBackups =
         context.getConfig().checkpoint().backups()
             && (context.getAssignment().getWorkersCount() > 1 || workerIncidents.hasAbsentWorker());
-    statusConditions = StatusConditions.listConditions(status, expectsBackups);
+    statusConditions =
+        StatusConditions.listConditions(
+            status,
+            expectsBackups,
+            context.getMetadata().getCoordinators().getChange().getMemberName());
   }
 
   private HistoryUpdate.Builder createUpdate() {

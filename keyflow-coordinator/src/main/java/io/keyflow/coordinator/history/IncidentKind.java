@@ -24,8 +24,10 @@ public enum IncidentKind {
   BACKUPS_MISSING,
   COORDINATOR_UNAVAILABLE,
   SUSPENDED,
-  /** The first attempt. */
+  /** The first attempt, or one after a stop or a restore. */
   JOB_START,
+  /** An operator has replaced the state or the input positions. */
+  RESTORE,
   WORKER_DRAINED,
   HANDOFF,
   DEPLOYMENT,

@@ -2,18 +2,21 @@ package io.keyflow.coordinator.history;
 
 import io.keyflow.coordinator.deployment.DeploymentController;
 import io.keyflow.coordinator.deployment.DeploymentStatus;
+import io.keyflow.coordinator.metadata.MetadataQueries;
 import io.keyflow.coordinator.status.CheckpointKind;
 import io.keyflow.coordinator.status.ClusterStatus;
 import io.keyflow.coordinator.status.RecoveryTimeline;
 import io.keyflow.protocol.history.StoredHistory;
 import io.keyflow.protocol.history.StoredIncident;
+import io.keyflow.protocol.metadata.ClusterMetadata;
+import io.keyflow.protocol.metadata.CompletedCheckpoint;
 import io.keyflow.runtime.SafeText;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
 
 /**
- * Records the changes of the leader, the recoveries and the deployments.
+ * Records the changes of the leader, the recoveries, the restores and the deployments.
  *
  * <p>Thread ownership: the control thread.
  */
@@ -21,10 +24,12 @@ final class JobIncidents {
   private final IncidentLog incidents;
   private final DeploymentController deployments;
   private long lastAttempt;
+  private String lastRestoreSubject;
 
   JobIncidents(IncidentLog incidents, DeploymentController deployments, StoredHistory stored) {
     this.incidents = incidents;
     this.deployments = deployments;
+    lastRestoreSubject = findLastSubject(stored, IncidentKind.RESTORE).orElse("");
     lastAttempt =
         stored.getIncidentsList().stream().mapToLong(StoredIncident::getAttempt).max().orElse(0);
   }
@@ -32,10 +37,7 @@ final class JobIncidents {
   /** {@code gapMillis} is the time since the history's last sample, or 0 without one. */
   void recordElection(String leader, StoredHistory stored, long gapMillis, long nowMillis) {
     String predecessor =
-        stored.getIncidentsList().reversed().stream()
-            .filter(incident -> incident.getKind().equals(IncidentKind.LEADER_CHANGE.name()))
-            .findFirst()
-            .map(StoredIncident::getSubject)
+        findLastSubject(stored, IncidentKind.LEADER_CHANGE)
             .map(name -> name.equals(leader) ? " again" : " after " + name)
             .orElse("");
     String gap =
@@ -86,6 +88,34 @@ final class JobIncidents {
                         describeDeployment(deployment.phase().name(), deployment.message()))));
   }
 
+  /** The checkpoint of a restore is the latest one until the job has started again. */
+  void observeRestore(ClusterMetadata metadata, long nowMillis) {
+    if (metadata.getCheckpointsCount() == 0) {
+      return;
+    }
+    CompletedCheckpoint latest = MetadataQueries.getDurableCheckpoint(metadata);
+    String subject = "checkpoint " + latest.getCheckpointId();
+    if (latest.hasSourceCheckpointId() && !subject.equals(lastRestoreSubject)) {
+      lastRestoreSubject = subject;
+      long sourceId = latest.getSourceCheckpointId();
+      String cause =
+          "An operator restored %s, as %s."
+              .formatted(
+                  sourceId == 0 ? "empty or imported state" : "the state of checkpoint " + sourceId,
+                  subject);
+      incidents.putIncident(
+          IncidentLog.createIncident(IncidentKind.RESTORE, subject, nowMillis, cause)
+              .setEndTimeMillis(nowMillis));
+    }
+  }
+
+  private static Optional<String> findLastSubject(StoredHistory stored, IncidentKind kind) {
+    return stored.getIncidentsList().reversed().stream()
+        .filter(incident -> incident.getKind().equals(kind.name()))
+        .findFirst()
+        .map(StoredIncident::getSubject);
+  }
+
   private void recordRecoveries(ClusterStatus status, long nowMillis) {
     Map<Long, StoredIncident> openByAttempt = new HashMap<>();
     incidents
@@ -118,7 +148,9 @@ final class JobIncidents {
 
   private static StoredIncident.Builder describeRecovery(RecoveryTimeline recovery) {
     return IncidentLog.createIncident(
-            recovery.attempt() == 1 ? IncidentKind.JOB_START : IncidentKind.RECOVERY,
+            recovery.cause().equals(RecoveryTimeline.JOB_START_CAUSE)
+                ? IncidentKind.JOB_START
+                : IncidentKind.RECOVERY,
             "",
             recovery.originTimeMs(),
             "Attempt %d started from checkpoint %d in %s: %s."

@@ -1,6 +1,5 @@
 package io.keyflow.coordinator.history;
 
-import static java.util.stream.Collectors.joining;
 
 import io.keyflow.coordinator.status.Bottleneck;
 import io.keyflow.coordinator.status.ClusterStatus;
@@ -26,7 +25,9 @@ final class StatusConditions {
   private static final long MIN_SATURATION_MILLIS = 10_000;
 
   private static final long MIN_LAG_MILLIS = 5000;
-  private static final long MIN_DURATION_MILLIS = 1500;
+
+  /** Exceeds the time between two statuses, so that one alone opens no incident. */
+  private static final long MIN_DURATION_MILLIS = 2500;
 
   /** For a few seconds after a start, backups are seeded, and a worker or a sink can be slower. */
   private static final long SETTLING_MILLIS = 5000;
@@ -44,14 +45,31 @@ final class StatusConditions {
           WaitReason.Code.DISK_FAILING,
           WaitReason.Code.THREADS_ABANDONED);
 
+  /** The wait reasons that can explain the lag of a job that is running or recovering. */
+  private static final Set<WaitReason.Code> INPUT_DELAY_CODES =
+      EnumSet.of(
+          WaitReason.Code.SOURCE_UNAVAILABLE,
+          WaitReason.Code.SOURCE_DATA_LOST,
+          WaitReason.Code.SOURCE_RECORD_FAILING,
+          WaitReason.Code.OUTPUT_BUFFER_FULL,
+          WaitReason.Code.HELD_EVENTS,
+          WaitReason.Code.HELD_EVENTS_FULL,
+          WaitReason.Code.CALLS_DELAYED,
+          WaitReason.Code.MEMORY_FULL,
+          WaitReason.Code.UNHEALTHY_WORKER,
+          WaitReason.Code.DEGRADED_MACHINE);
+
   private StatusConditions() {}
 
-  static List<Condition> listConditions(ClusterStatus status, boolean expectsBackups) {
+  /** {@code changingCoordinator} is being added or removed, or is empty. */
+  static List<Condition> listConditions(
+      ClusterStatus status, boolean expectsBackups, String changingCoordinator) {
     List<Condition> conditions = new ArrayList<>();
     addWaitReasons(status, conditions);
     for (CoordinatorStatus coordinator : status.coordinators()) {
-      if (coordinator.state() == CoordinatorStatus.State.UNREACHABLE
-          || coordinator.state() == CoordinatorStatus.State.NOT_READY) {
+      if (!coordinator.name().equals(changingCoordinator)
+          && (coordinator.state() == CoordinatorStatus.State.UNREACHABLE
+              || coordinator.state() == CoordinatorStatus.State.NOT_READY)) {
         String cause =
             "%s at %s is unreachable or not ready."
                 .formatted(coordinator.name(), coordinator.address());
@@ -70,8 +88,7 @@ final class StatusConditions {
       addLoadConditions(status, conditions);
       if (expectsBackups && status.unprotectedKeyGroupCount() > 0) {
         String cause =
-            "%d key groups have no backup, so the loss of their worker needs a recovery from the store."
-                .formatted(status.unprotectedKeyGroupCount());
+            "Some key groups have no backup, so the loss of their worker needs a recovery from the store.";
         conditions.add(new Condition(IncidentKind.BACKUPS_MISSING, "", cause, SETTLING_MILLIS));
       }
     }
@@ -156,11 +173,18 @@ final class StatusConditions {
   }
 
   private static String explainLag(ClusterStatus status) {
-    if (!status.waitReasons().isEmpty()) {
-      return status.waitReasons().stream()
-          .map(reason -> reason.code().name())
-          .distinct()
-          .collect(joining(", ", "The cluster waited for ", "."));
+    List<String> codes =
+        status.waitReasons().stream()
+            .map(WaitReason::code)
+            .filter(
+                code ->
+                    status.state() == ClusterStatus.State.WAITING
+                        || INPUT_DELAY_CODES.contains(code))
+            .map(WaitReason.Code::name)
+            .distinct()
+            .toList();
+    if (!codes.isEmpty()) {
+      return "The cluster waited for %s.".formatted(String.join(", ", codes));
     }
     if (status.state() != ClusterStatus.State.RUNNING) {
       return "The job was recovering.";

@@ -57,14 +57,15 @@ final class WorkerIncidents {
       if (silenceMillis < MIN_SILENCE_MILLIS || !membership.isOwner(suspect)) {
         continue;
       }
-      if (suspect.hasFailed() && !suspect.getLiveness().isPaused()) {
+      // Without a connection, the process that accepts the probes can be the worker's successor.
+      if (suspect.hasFailed() && !(suspect.isConnected() && suspect.getLiveness().isPaused())) {
         recordAbsence(
             IncidentKind.WORKER_LOST,
             suspect,
             nowMillis - silenceMillis,
             "%s has exited or is unreachable, and no other worker has taken its keys."
                 .formatted(suspect.getName()));
-      } else if (conditions.size() < Condition.MAX_COUNT_PER_KIND) {
+      } else if (suspect.isConnected() && conditions.size() < Condition.MAX_COUNT_PER_KIND) {
         conditions.add(
             new Condition(
                 IncidentKind.WORKER_PAUSED.name(),

@@ -27,6 +27,9 @@ public record RecoveryTimeline(
     @Nullable Long replayMs,
     @Nullable Long activationMs,
     @Nullable Long servingMs) {
+  /** The cause of an attempt that follows no fault: the first, or one after a stop or a restore. */
+  public static final String JOB_START_CAUSE = "job start";
+
   public static RecoveryTimeline fromRecord(RecoveryRecord recovery) {
     return new RecoveryTimeline(
         recovery.getAttempt(),

@@ -69,7 +69,11 @@ class BottleneckFinderTest {
       float otherBusyRatio, float otherRate, float keyRate, Bottleneck.Cause cause) {
     addTask(left, "stage:first", 1000, 1, 0);
     addTask(right, "stage:first", otherRate, otherBusyRatio, 0);
-    left.addHotKeysBuilder().setStage("first").setKey("a\nb").setRecordsPerSecond(keyRate);
+    left.addHotKeysBuilder()
+        .setStage("first")
+        .setKey("a\nb")
+        .setRecordsPerSecond(keyRate)
+        .setTaskFraction(keyRate / 1000);
 
     Bottleneck bottleneck = findBottleneck().orElseThrow();
 

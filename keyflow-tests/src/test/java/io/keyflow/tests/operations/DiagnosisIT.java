@@ -78,7 +78,10 @@ class DiagnosisIT {
     cluster.restartNodes(NodeRole.WORKER);
     cluster.awaitStatus(found -> found.path("state").asString().equals("RUNNING"));
 
+    assertThat(cluster.runCommand("restore", "--empty", "--yes").exitCode()).isZero();
+
     assertThat(cluster.runCommand("history").output())
+        .contains("An operator restored empty")
         .contains("no data for", "'hot' in", "became the leader again")
         .containsPattern("OVERLOAD \\(\\d+ m?s\\): The lag reached \\d+ s. Stage 'second' is");
     assertThat(cluster.runCommand("status").output())

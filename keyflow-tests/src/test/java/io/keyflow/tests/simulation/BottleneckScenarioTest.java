@@ -1,6 +1,5 @@
 package io.keyflow.tests.simulation;
 
-import java.util.Map;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.tuple;
 import static org.assertj.core.api.Assertions.within;
@@ -10,6 +9,7 @@ import io.keyflow.coordinator.status.ClusterStatus;
 import io.keyflow.coordinator.status.Incident;
 import io.keyflow.coordinator.status.OperatorStatus;
 import java.time.Duration;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -120,7 +120,8 @@ class BottleneckScenarioTest extends SimulationScenario {
     startCluster(3, 3, Map.of("recovery.unhealthy-timeout", "60s"));
 
     events.scheduleRepeatedly(
-        () -> Duration.ofMillis(300), () -> getWorker(1).getProcess().pauseFor(Duration.ofMillis(200)));
+        () -> Duration.ofMillis(300),
+        () -> getWorker(1).getProcess().pauseFor(Duration.ofMillis(200)));
     runForSeconds(12);
 
     assertThat(driver.getStatus().slowestWorker()).isEqualTo(getWorker(1).getName());

@@ -97,6 +97,7 @@ class HistoryScenarioTest extends SimulationScenario {
         .anyMatch(sample -> sample.startTimeMs() >= restartMillis)
         .allMatch(
             sample -> sample.endTimeMs() <= stopMillis || sample.startTimeMs() >= restartMillis);
+    assertThat(listIncidents(history, "WORKER_PAUSED")).isEmpty();
     assertThat(listIncidents(history, "OVERLOAD").getFirst().endTimeMs())
         .isLessThanOrEqualTo(stopMillis);
     assertThat(driver.getStatus().health()).isEqualTo(ClusterStatus.Health.HEALTHY);

@@ -112,15 +112,17 @@ final class HotKeyEstimator {
               MIN_SAMPLE_COUNT,
               Math.min(
                   OBVIOUS_SAMPLE_FRACTION * sampleCount, 2 * meanCount + 5 * Math.sqrt(meanCount)));
-      double minRecordCount = MIN_TASK_FRACTION * recordCount;
+      double taskRecordCount = Math.max(1, recordCount);
       estimates.forEach(
           (sample, estimate) -> {
-            if (estimate.sampleCount >= minSampleCount && estimate.recordCount >= minRecordCount) {
+            if (estimate.sampleCount >= minSampleCount
+                && estimate.recordCount >= MIN_TASK_FRACTION * taskRecordCount) {
               hotKeys.add(
                   HotKey.newBuilder()
                       .setStage(task.getDefinition().stage().name())
                       .setKey(sample.text())
                       .setTruncated(sample.isTruncated())
+                      .setTaskFraction((float) (estimate.recordCount / taskRecordCount))
                       .setRecordsPerSecond((float) (estimate.recordCount / seconds)));
             }
           });
