@@ -42,6 +42,9 @@ with a very low timestamp, which names the rejected one and is itself never repl
 A timer is at the window's end, because events can still arrive in a timer's millisecond. Two workers' estimates of the cluster time differ slightly, so a handoff could reopen a window.
 A key therefore keeps the end of its last window for a second, which costs a second timer for a key that becomes empty (1.5 against 1.1 µs). A processing time in the checkpoint would be cheaper, and was not built.
 
+An independent tester (a model) found that bounded input finished before these windows closed, and that a later window stage rejected their results, whose timestamp was the final watermark plus one.
+Now a stage passes on the end, and status reports it, only after its timers up to one window size after its last event. Waiting for all timers would include the retention. The results follow the input's last event time.
+
 ## Measurements
 
 All ran on a busy machine. A count over 60 s that slides by 5 s, with 300,000 skewed keys, on a local cluster with two workers. It is the workers' CPU time for three successive backlogs of 3.6M events; the first includes the compiler.
@@ -63,3 +66,5 @@ Most of what remains is per result, of which this input has more than one per ev
 
 The last step helps only when the watermark passes several slides at once, as it does here at the end. Its first version held or rejected the first of the 16 windows when a later one failed,
 which `WindowStageTest` showed. The engine now repeats such a call for one window.
+
+In one profile of Nexmark's q5 before the last two steps and one after, timers fell from 18% to 9% of the workers' CPU time. In q5, q8 and q12 the window stages now take about 30% of it.

@@ -117,6 +117,12 @@ public interface KeyedOperator extends AutoCloseable {
   /** Returns the timestamp of the earliest event-time timer, or {@code Long.MAX_VALUE}. */
   long getNextEventTimerMillis();
 
+  /**
+   * Returns whether a processing-time window may still close. Its result precedes the end of
+   * bounded input (K15).
+   */
+  boolean hasOpenProcessingWindows();
+
   /** Sets whether later stages may advance their event time without this one. */
   void setOutputIdle(boolean isOutputIdle);
 

@@ -47,6 +47,7 @@ public final class StageOperator<O> implements KeyedOperator {
 
   private final StageNode<O> stage;
   private final StateSlots slots;
+  private final OpenWindowBound openWindows;
   private final InputMatcher inputs;
   private final KeyedStore store;
   private final HeldKeys<O> heldKeys;
@@ -76,6 +77,7 @@ public final class StageOperator<O> implements KeyedOperator {
       String jobFingerprint) {
     this.stage = stage;
     this.slots = slots;
+    openWindows = new OpenWindowBound(stage);
     this.store = store;
     timers = new TimerRunner(this, store);
     inputs = new InputMatcher(stage, jobFingerprint);
@@ -88,6 +90,9 @@ public final class StageOperator<O> implements KeyedOperator {
 
   @Override
   public int processBatch(byte[] batch, int start, int end) {
+    if (start < end) {
+      openWindows.recordEvent();
+    }
     currentBatch = batch;
     int position = processRecords(batch, start, end);
     currentBatch = null;
@@ -244,6 +249,10 @@ public final class StageOperator<O> implements KeyedOperator {
 
   @Override
   public void advanceProcessingTime(long timeMillis, long newDueMillis) {
+    openWindows.advanceTime(timeMillis);
+    if (openWindows.hasProcessingTimeWindows() && heldKeys.getSizeBytes() > 0) {
+      openWindows.recordEvent(); // A held event may be applied at this time.
+    }
     processingTime = timeMillis;
     timers.setDueMillis(newDueMillis);
     caller.getContext().setProcessingTime(timeMillis);
@@ -267,6 +276,11 @@ public final class StageOperator<O> implements KeyedOperator {
   @Override
   public long getNextEventTimerMillis() {
     return timers.getFirstTimerTimestamp(TimeDomain.EVENT_TIME);
+  }
+
+  @Override
+  public boolean hasOpenProcessingWindows() {
+    return openWindows.mayCloseWindow(getNextProcessingTimerMillis());
   }
 
   @Override
@@ -323,6 +337,7 @@ public final class StageOperator<O> implements KeyedOperator {
 
   @Override
   public void adoptKeyGroup(DetachedKeyGroup keyGroup) {
+    openWindows.recordRestore();
     heldKeys.invalidateIndexes();
     store.adoptKeyGroup(keyGroup);
   }
@@ -345,6 +360,7 @@ public final class StageOperator<O> implements KeyedOperator {
 
   @Override
   public void adoptCopy(DetachedKeyGroup copy, long checkpointId) {
+    openWindows.recordRestore();
     heldKeys.invalidateIndexes();
     store.adoptCopy(copy, checkpointId);
   }

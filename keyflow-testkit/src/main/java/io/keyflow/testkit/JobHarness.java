@@ -511,7 +511,12 @@ public final class JobHarness implements AutoCloseable {
       if (endMillis.isPresent()) {
         stages.get(index).endEventTime(endMillis.getAsLong(), timeMillis);
       }
-      long limit = stages.get(index).getHeldEvents().getWatermarkLimit();
+      long limit =
+          Math.min(
+              stages.get(index).getHeldEvents().getWatermarkLimit(),
+              stages.get(index).hasOpenProcessingWindows()
+                  ? endMillis.orElse(Long.MAX_VALUE)
+                  : Long.MAX_VALUE);
       propagateWatermark(
           stageWatermarks.computeIfPresent(index, (_, watermark) -> Math.min(watermark, limit)),
           graph.stages().get(index).outputs(),

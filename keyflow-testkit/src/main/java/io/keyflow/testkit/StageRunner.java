@@ -142,6 +142,10 @@ final class StageRunner<O> implements AutoCloseable {
     return getHeldEvents().getAsyncCalls().getRunningCallCount() > 0;
   }
 
+  boolean hasOpenProcessingWindows() {
+    return operator.hasOpenProcessingWindows();
+  }
+
   long getNextEventTimerMillis() {
     return operator.getNextEventTimerMillis();
   }

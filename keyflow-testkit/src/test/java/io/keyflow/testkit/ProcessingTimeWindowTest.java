@@ -3,10 +3,14 @@ package io.keyflow.testkit;
 import static java.time.Duration.ofMillis;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.keyflow.api.Job;
 import io.keyflow.api.codec.Codecs;
 import io.keyflow.api.format.Formats;
+import io.keyflow.api.time.EventTime;
 import io.keyflow.api.time.TimeDomain;
+import io.keyflow.api.window.WindowResult;
 import io.keyflow.api.window.Windows;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -63,6 +67,41 @@ class ProcessingTimeWindowTest {
         .containsExactly(formatResult(0, 100, 1), formatResult(100, 200, 2));
     assertThat(runWithClockStep(Windows.ofSession(ofMillis(100)).withRetention(ofMillis(100))))
         .containsExactly(formatResult(0, 100, 1), formatResult(100, 200, 2));
+  }
+
+  @Test
+  void passesItsResultsToLaterWindowsBeforeTheEndOfBoundedInput() {
+    Windows windows = Windows.ofTumbling(ofMillis(100));
+    Job job =
+        builder ->
+            TimedEvent.writeWithTimestamps(
+                builder
+                    .readJson("events", TimedEvent.class)
+                    .withEventTime(EventTime.of(TimedEvent::time, ofMillis(0)))
+                    .withBoundedInput()
+                    .keyBy(TimedEvent::key, Long.class, TimedEvent::id)
+                    .aggregateWindows(
+                        "first",
+                        windows
+                            .withTimeDomain(TimeDomain.PROCESSING_TIME)
+                            .withRetention(Duration.ofDays(1)),
+                        Codecs.LONG,
+                        () -> 0L,
+                        Long::sum,
+                        Long::sum)
+                    .keyBy(_ -> "all", Long.class, WindowResult::value)
+                    .aggregateWindows(
+                        "second", windows, Codecs.LONG, () -> 0L, Long::sum, Long::sum)
+                    .map(result -> result.value().toString()));
+    try (var harness = new JobHarness(job)) {
+      harness.sendRecord("events", new TimedEvent("a", 5, 1).toJson());
+      harness.sendRecord("events", new TimedEvent("b", 7, 2).toJson());
+      harness.endInput("events");
+      harness.restoreCheckpoint(harness.takeCheckpoint());
+      harness.advanceTime(ofMillis(1100));
+      assertThat(harness.getRejectedRecords()).isEmpty();
+      assertThat(TimedEvent.listOutput(harness)).containsExactly("3 at 99");
+    }
   }
 
   private static List<String> runWithClockStep(Windows windows) {

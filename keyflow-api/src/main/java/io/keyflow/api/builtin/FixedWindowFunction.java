@@ -31,9 +31,6 @@ import org.jspecify.annotations.Nullable;
  * removes it and, while it is open, one that emits it.
  */
 final class FixedWindowFunction<T, A> extends WindowFunction<T, A> {
-  /** How long an empty key remembers its last closed window, in case the clock steps back. */
-  private static final long MAX_CLOCK_STEP_MILLIS = 1000;
-
   private static final int MAX_WINDOWS_PER_CALL = 16;
 
   private final WindowGrid grid;

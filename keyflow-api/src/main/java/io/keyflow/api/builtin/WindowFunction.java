@@ -19,7 +19,11 @@ import org.jspecify.annotations.Nullable;
 public abstract sealed class WindowFunction<T, A>
     implements KeyedFunction<T, WindowResult<A>>, BuiltInFunction, TimerChain
     permits FixedWindowFunction, SessionWindowFunction {
+  /** How long an empty key remembers its last closed window, in case the clock steps back. */
+  static final long MAX_CLOCK_STEP_MILLIS = 1000;
+
   final TimeDomain domain;
+  private final long sizeMillis;
   final long retentionMillis;
   final Aggregation<T, A> aggregation;
   final LateEvents lateEvents;
@@ -27,6 +31,7 @@ public abstract sealed class WindowFunction<T, A>
   WindowFunction(Windows windows, Aggregation<T, A> aggregation) {
     this.aggregation = aggregation;
     domain = windows.timeDomain();
+    sizeMillis = windows.size().toMillis();
     retentionMillis = MILLISECONDS.convert(windows.retention());
     lateEvents = new LateEvents(windows.latePolicy(), windows.retention());
   }
@@ -44,6 +49,11 @@ public abstract sealed class WindowFunction<T, A>
   public final @Nullable List<WindowResult<A>> computeView(StateReader state) {
     List<WindowResult<A>> windows = listWindows(state);
     return windows.isEmpty() ? null : windows;
+  }
+
+  /** Returns how long after an event a processing-time window can be open. Zero in event time. */
+  public final long getMaxOpenProcessingMillis() {
+    return requiresEventTime() ? 0 : sizeMillis + MAX_CLOCK_STEP_MILLIS;
   }
 
   @Override

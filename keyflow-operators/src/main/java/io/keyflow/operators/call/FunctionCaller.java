@@ -195,8 +195,12 @@ public final class FunctionCaller<O> {
 
   /** Without a watermark that later stages wait for, the present is the best event time. */
   private long computeProcessingTimerTimestamp() {
-    long afterWatermark = Math.min(context.getWatermark(), Long.MAX_VALUE - 1) + 1;
-    return isOutputIdle || context.getWatermark() == Long.MIN_VALUE
+    long watermark =
+        context.getWatermark() == EventTime.FINAL_WATERMARK
+            ? context.getInputEnd()
+            : context.getWatermark();
+    long afterWatermark = Math.min(watermark, Long.MAX_VALUE - 1) + 1;
+    return isOutputIdle || watermark == Long.MIN_VALUE
         ? Math.max(afterWatermark, context.getProcessingTime())
         : afterWatermark;
   }

@@ -514,13 +514,16 @@ final class KeyedEpoch<O> {
         forwardedWatermarkMillis, Math.min(firedMillis, heldEvents.getWatermarkLimit()));
   }
 
-  /** The output ends after the input, the event-time timers and the held events (K15). */
+  /**
+   * The output ends after the input, the event-time timers, the windows and the held events (K15).
+   */
   private long getOutputEndMillis() {
     if (!definition.eventTime().isDeclared()) {
       return Watermark.NONE.endMillis();
     }
     return inputWatermark.endMillis() != Watermark.NOT_ENDED
             && clocks.getTimerLimitMillis() == Watermark.NO_TIMER_LIMIT
+            && !operator.hasOpenProcessingWindows()
             && heldEvents.getWatermarkLimit() == Long.MAX_VALUE
         ? inputWatermark.endMillis()
         : Watermark.NOT_ENDED;

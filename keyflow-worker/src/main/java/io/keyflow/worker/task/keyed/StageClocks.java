@@ -316,7 +316,7 @@ final class StageClocks {
     HeldEvents heldEvents = operator.getHeldEvents();
     SnapshotTimes.Builder times =
         SnapshotTimes.newBuilder()
-            .setAwaitsInputEnd(awaitsInputEnd())
+            .setAwaitsInputEnd(awaitsInputEnd() || operator.hasOpenProcessingWindows())
             .setHasDelayedCalls(
                 !haveTimersFired(getDueEventMillis(), processingMillis)
                     || heldEvents.getSizeBytes() > 0);
