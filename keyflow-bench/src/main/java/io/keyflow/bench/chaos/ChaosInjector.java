@@ -79,6 +79,7 @@ final class ChaosInjector {
       case PARTITION_MACHINES -> machineFaults.partitionMachines();
       case HANG_TASK -> hangTask(injector.selectWorker());
       case KILL_WORKER_WITHOUT_STORE -> {
+        waitUntilProtected(); // A new backup downloads its cold keys from the store.
         injector.addUndoAction("store", DiskFaults.hideDirectory(store));
         waitUntilProtected();
         killUntilReplaced(injector.selectWorker());

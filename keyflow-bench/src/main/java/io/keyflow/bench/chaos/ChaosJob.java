@@ -1,5 +1,6 @@
 package io.keyflow.bench.chaos;
 
+import io.keyflow.api.state.MapStateDescriptor;
 import io.keyflow.api.Job;
 import io.keyflow.api.JobBuilder;
 import io.keyflow.api.codec.Codecs;
@@ -33,19 +34,22 @@ public final class ChaosJob implements Job {
   static final String COUNT_VIEW = "command-count";
   static final String STALLED_VIEW = "stalled";
   static final String OVERSIZED_VIEW = "oversized";
-  static final int BALLAST_BYTES = 256 << 10;
   static final int OUTPUT_BYTES = 16 << 10;
   static final Duration SOURCE_DELAY = Duration.ofMillis(2);
 
   private static final String PARCEL_JOB_CLASS = "io.keyflow.examples.ParcelTrackingJob";
   private static final int OVERSIZED_VIEW_KIBIBYTES = 640 << 10;
+
+  /** A key with this many map entries cannot become cold, so it fills the memory. */
+  private static final int BALLAST_ENTRY_COUNT = 4100;
+
   private static final Duration FLAG_POLL_INTERVAL = Duration.ofMillis(100);
   private static final ValueStateDescriptor<Long> COUNT =
       new ValueStateDescriptor<>("count", Codecs.LONG);
   private static final ValueStateDescriptor<String> FLAG_FILE =
       new ValueStateDescriptor<>("flag-file", Codecs.STRING);
-  private static final ValueStateDescriptor<String> BALLAST =
-      new ValueStateDescriptor<>("ballast", Codecs.STRING);
+  private static final MapStateDescriptor<Integer, String> BALLAST =
+      new MapStateDescriptor<>("ballast", Codecs.INT, Codecs.STRING);
 
   /** What a command does besides being counted. */
   public enum Action {
@@ -147,12 +151,14 @@ public final class ChaosJob implements Job {
       } else if (command.isActive(Action.HANG_IN_STAGE)) {
         blockWhileExists(command.flagFile());
       } else if (command.isActive(Action.ALLOCATE_IN_STAGE)) {
-        context.get(BALLAST).set(Arrays.toString(new long[Integer.MAX_VALUE / 2]));
+        context.get(FLAG_FILE).set(Arrays.toString(new long[Integer.MAX_VALUE / 2]));
       } else if (command.isActive(Action.STALL_VIEW)) {
         context.get(FLAG_FILE).set(command.flagFile());
       } else if (command.isActive(Action.ADD_BALLAST)) {
         context.get(FLAG_FILE).set(command.flagFile());
-        context.get(BALLAST).set("x".repeat(BALLAST_BYTES));
+        for (int index = 0; index < BALLAST_ENTRY_COUNT; index++) {
+          context.get(BALLAST).put(index, "x");
+        }
         registerPollTimer(context);
       } else if (command.action() == Action.EMIT_OUTPUT) {
         byte[] payload = new byte[OUTPUT_BYTES];

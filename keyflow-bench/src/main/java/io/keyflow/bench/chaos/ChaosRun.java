@@ -61,6 +61,10 @@ public final class ChaosRun {
 
   private static final long BASE_STATE_CAPACITY_BYTES = 64 << 20;
   private static final long STATE_CAPACITY_BYTES_PER_PARCEL = 4 << 10;
+
+  /** Little more than the stubs need, so that most parcels are cold. */
+  private static final long STATE_MEMORY_BYTES_PER_PARCEL = 100;
+
   private static final int PROBED_PARCEL_COUNT = 40;
 
   private final TestCluster cluster;
@@ -99,8 +103,8 @@ public final class ChaosRun {
         "worker.state-capacity",
         (BASE_STATE_CAPACITY_BYTES + STATE_CAPACITY_BYTES_PER_PARCEL * workload.parcelCount())
             + "B");
-    // Otherwise the state of the fault memory-limit would move to the disk, and pause no input.
-    settings.put("worker.state-memory", "1024GiB");
+    settings.put(
+        "worker.state-memory", STATE_MEMORY_BYTES_PER_PARCEL * workload.parcelCount() + "B");
     return settings;
   }
 

@@ -34,7 +34,7 @@ import org.apache.kafka.common.config.TopicConfig;
  */
 record JobFaults(TestCluster cluster, CommandLoad commands, FaultInjector injector) {
   private static final int OVERSIZED_RECORD_BYTES = 64 << 20;
-  private static final int BALLAST_KEYS_PER_BATCH = 32;
+  private static final int BALLAST_KEYS_PER_BATCH = 22;
   private static final Duration BACKLOG_DURATION = Duration.ofMinutes(3);
 
   /** The key must get an error, while the other keys of its stage apply later commands. */

@@ -22,6 +22,7 @@ class AvailabilityLimitsIT {
                 "--seed=1",
                 "--faults=kill-worker,terminate-worker,drain-worker,pause-worker,kill-owner-and-backup,kill-leader,pause-kafka",
                 "--fault-count=10",
+                "--set=worker.state-memory=1024GiB",
                 "--parcels=2000",
                 "--scan-rate=1000",
                 "--query-rate=100",
