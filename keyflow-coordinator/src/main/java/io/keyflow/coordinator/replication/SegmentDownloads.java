@@ -74,7 +74,7 @@ public final class SegmentDownloads {
                     .toList());
   }
 
-  /** Returns the members whose disk lacks segments that it can take. */
+  /** Returns the members that lack segments of their own key groups or of counted backups. */
   public List<WorkerSession> listDownloadingMembers() {
     return downloadedByHolder == null
         ? List.of()

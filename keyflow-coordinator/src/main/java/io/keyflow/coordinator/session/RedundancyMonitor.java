@@ -57,7 +57,7 @@ final class RedundancyMonitor implements LeaderComponent {
   /** Returns whether the job has all the protection that it can get with its present workers. */
   boolean isRestartSafe() {
     return isOwnershipStable()
-        && backups.getDownloads().listDownloadingMembers().isEmpty()
+        && !isAwaitingSegments()
         && (!context.getConfig().checkpoint().backups()
             || membership.getMembers().size() == 1
             || context.getLoop().hasElapsed(lastActivityNanos, SEEDING_START_TIMEOUT)
@@ -140,6 +140,16 @@ final class RedundancyMonitor implements LeaderComponent {
       }
     }
     return gaps;
+  }
+
+  /** Unlike a seed, this has no timeout: a disk that cannot take the segments is not awaited. */
+  private boolean isAwaitingSegments() {
+    BackupCoverage listed = context.getBackupCoverage();
+    BackupCoverage downloaded = backups.getDownloads().getCoverage();
+    int backupCount = listed.limitBackupCount(getBackupCount());
+    return !backups.getDownloads().listDownloadingMembers().isEmpty()
+        || (!downloaded.equals(listed)
+            && downloaded.countKeyGroups(backupCount) < listed.countKeyGroups(backupCount));
   }
 
   private String describeMissingBackupCause() {

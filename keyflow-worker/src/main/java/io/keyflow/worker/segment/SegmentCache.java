@@ -44,7 +44,7 @@ final class SegmentCache {
    *
    * @param downloadSeconds the expected time until nothing is missing, or -1 if there is no
    *     progress
-   * @param isDownloading whether segments are missing that the disk can take
+   * @param isDownloading whether the disk lacks, and can take, segments of owned or downloaded key groups
    */
   record Status(
       DiskUsage usage,
@@ -174,8 +174,8 @@ final class SegmentCache {
     List<SegmentUsage> fitting = selectFittingSegments(missing, usage.getAvailableBytes());
     downloader.setMissingSegments(files.isListed() && !isClosed ? fitting : List.of());
     List<SegmentUsage> awaited = failingTickCount > MAX_FAILING_TICKS ? List.of() : fitting;
-    isDownloading = !awaited.isEmpty();
     updateDownloadedKeyGroups(held.keyGroups(), awaited);
+    isDownloading = !awaited.isEmpty() && concernsCountedCopy(awaited);
     return usage;
   }
 
@@ -190,6 +190,13 @@ final class SegmentCache {
       }
     }
     downloadedKeyGroups = downloaded;
+  }
+
+  /** The first download of a copy lowers no protection: the leader does not count that copy yet. */
+  private boolean concernsCountedCopy(List<SegmentUsage> awaited) {
+    var keyGroups = (BitSet) downloadedKeyGroups.clone();
+    ownedSegments.forEach(segment -> keyGroups.set(segment.keyGroup()));
+    return awaited.stream().anyMatch(segment -> keyGroups.get(segment.keyGroup()));
   }
 
   private BitSet collectPresentKeyGroups() {

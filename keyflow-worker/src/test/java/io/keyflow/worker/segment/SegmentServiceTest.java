@@ -219,6 +219,29 @@ class SegmentServiceTest {
   }
 
   @Test
+  void reportsAGapOnlyForACopyThatHasCountedAsDownloaded() {
+    SegmentUsage first = writeSegment();
+    SegmentUsage second = writeSegment();
+    var keyGroups = new BitSet();
+    keyGroups.set(0);
+    disk.loseFiles(1);
+    runSeconds(60);
+    store.getOutage().activateFor(Duration.ofSeconds(5));
+
+    service.setHeldSegments(new HeldSegments(keyGroups, List.of(first)));
+    runSeconds(3);
+    assertThat(service.getStatistics().getDownloadedKeyGroups().getRunsList()).isEmpty();
+    assertThat(service.getStatistics().getDownloading()).isFalse();
+    runSeconds(6);
+    store.getOutage().activate();
+    service.setHeldSegments(new HeldSegments(keyGroups, List.of(first, second)));
+    runSeconds(3);
+
+    assertThat(service.getStatistics().getDownloadedKeyGroups().getRunsList()).isNotEmpty();
+    assertThat(service.getStatistics().getDownloading()).isTrue();
+  }
+
+  @Test
   void keepsFilesAcrossARestartUntilItHasItsState() throws IOException {
     SegmentUsage needed = writeSegment();
     writeSegment();
