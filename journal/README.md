@@ -55,6 +55,7 @@ Design decisions with their measurements and failed options. [docs/](../docs/arc
 | | [memory-limit](memory-limit.md) | The default limit, pausing the input, and records in flight |
 | | [state-on-disk](state-on-disk.md) | Segments in the store before their stubs, loads that block no thread, and when keys move |
 | | [cold-keys](cold-keys.md) | Stubs, records and long lists: their size, and the cost of each move |
+| | [segment-packs](segment-packs.md) | Many key groups in one object, garbage under churn, and when a copy counts as protection |
 | | [segment-storage](segment-storage.md) | The disk as a cache of segments, their lists in manifests, and their retention |
 | | [savepoint-import](savepoint-import.md) | Grouping JSON Lines by key group in bounded memory, and positions that a restore resolves |
 | | [shuffle](shuffle.md) | Channels, credit, barrier alignment and copies |

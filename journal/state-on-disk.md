@@ -56,7 +56,4 @@ All figures are from 4 cores of a shared machine, with the `dense` workload, who
 Before the change of the selection, with 150,000 parcels, 100 MiB, 8,000 scans/s and the store in memory, three workers saturated their two cores. After two losses of a machine they served again in 0.71 and 0.62 s,
 and every parcel was exact, but their answers were stale for 99 s and for over 120 s, so the run was invalid.
 
-Each worker derives its default from its own memory. An owner with more than its holder therefore stays without a backup. The leader knows all capacities, and should give every worker the share of the smallest.
-
-The last row remains. A segment is at most half of one key group's hot state, and there are 16,384 key groups, so larger steps cannot help a small cluster.
-The remedy is one object for the segments of many key groups. It needs an offset in each segment's address, and a retention that also compacts those objects.
+A segment is at most half of one key group's hot state, and there are 16,384 key groups, so larger steps cannot help a small cluster. [segment-packs](segment-packs.md) has the remedy.

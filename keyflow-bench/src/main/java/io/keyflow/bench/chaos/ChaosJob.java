@@ -1,11 +1,11 @@
 package io.keyflow.bench.chaos;
 
-import io.keyflow.api.state.MapStateDescriptor;
 import io.keyflow.api.Job;
 import io.keyflow.api.JobBuilder;
 import io.keyflow.api.codec.Codecs;
 import io.keyflow.api.function.KeyedContext;
 import io.keyflow.api.function.KeyedFunction;
+import io.keyflow.api.state.MapStateDescriptor;
 import io.keyflow.api.state.StateReader;
 import io.keyflow.api.state.ValueStateDescriptor;
 import io.keyflow.api.time.TimeDomain;

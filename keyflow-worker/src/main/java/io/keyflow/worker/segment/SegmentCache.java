@@ -44,7 +44,8 @@ final class SegmentCache {
    *
    * @param downloadSeconds the expected time until nothing is missing, or -1 if there is no
    *     progress
-   * @param isDownloading whether the disk lacks, and can take, segments of owned or downloaded key groups
+   * @param isDownloading whether the disk lacks, and can take, segments of owned or downloaded key
+   *     groups
    */
   record Status(
       DiskUsage usage,

@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.withinPercentage;
 
 import io.keyflow.protocol.control.Assignment;
+import io.keyflow.testsupport.ExpectedFailure;
+import java.util.function.LongUnaryOperator;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -71,6 +73,24 @@ class OffloadPolicyTest {
     assertThat(holder.getLimitBytes() + owner.getLimitBytes())
         .as("the holder's state and backup")
         .isLessThan(310 * MIB);
+  }
+
+  /** A new JVM has about 256 MiB, and reaches 450 MiB within seconds of an input of large keys. */
+  @Test
+  @ExpectedFailure(bug = "cold-keys-on-small-workers", message = "state and backups")
+  void leavesRoomForTheGrowthOfTheJvmOfASmallWorker() {
+    LongUnaryOperator subtractJvm =
+        jvmBytes ->
+            MemoryLimits.divideMemory(520 * MIB, "test", jvmBytes, jvmBytes, 0).allocatableBytes();
+    var policy =
+        new OffloadPolicy(
+            new OffloadSettings(0, 1, false),
+            new MemoryQuota(new FixedMemory(subtractJvm.applyAsLong(256 * MIB)), 1),
+            createAssignment(2, 2));
+
+    assertThat(2 * policy.getLimitBytes())
+        .as("state and backups")
+        .isLessThan(subtractJvm.applyAsLong(450 * MIB));
   }
 
   @Test

@@ -72,12 +72,11 @@ public final class SimulatedCluster implements AutoCloseable {
   private String jobFingerprint = "version-1";
 
   private long observedEpoch;
+  private final Map<Integer, Map<String, String>> settingsByWorker = new TreeMap<>();
   private long assignmentCount;
   private String assignmentCause = "";
 
   /** Starts all nodes. Nothing runs until {@code events} does. */
-  private final Map<Integer, Map<String, String>> settingsByWorker = new TreeMap<>();
-
   public SimulatedCluster(EventQueue events, ClusterSpec spec) {
     this.events = events;
     this.spec = spec;
