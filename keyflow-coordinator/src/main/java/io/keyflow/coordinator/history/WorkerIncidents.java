@@ -57,8 +57,7 @@ final class WorkerIncidents {
       if (silenceMillis < MIN_SILENCE_MILLIS || !membership.isOwner(suspect)) {
         continue;
       }
-      // Without a connection, the process that accepts the probes can be the worker's successor.
-      if (suspect.hasFailed() && !(suspect.isConnected() && suspect.getLiveness().isPaused())) {
+      if (suspect.hasFailed()) {
         recordAbsence(
             IncidentKind.WORKER_LOST,
             suspect,

@@ -260,9 +260,13 @@ public final class WorkerSession {
         || liveness.getState() != LivenessState.RESPONSIVE;
   }
 
-  /** Returns whether the worker has ended, or this coordinator has stopped waiting for it. */
+  /**
+   * Returns whether the worker has ended or is unreachable. A paused one has not failed, but
+   * without a connection, the process that accepts the probes can be its successor.
+   */
   public boolean hasFailed() {
-    return terminationEvidence.isPresent() || liveness.getState().isFailed();
+    return terminationEvidence.isPresent()
+        || (liveness.getState().isFailed() && !(isConnected() && liveness.isPaused()));
   }
 
   /** Returns whether the worker has restored the current attempt and has not failed in it. */
