@@ -41,10 +41,19 @@ The service now recovers with the other faults.
 ## Measurements
 
 Kafka, one coordinator, two workers, the producer and the service shared 4 cores of a busy machine. The input was 20,000 events a second over a million keys, 5% of them on five keys.
-All went to a stage without calls, and some also through `mapAsync` to a counter. Each row is 8 to 18 s after a warm-up. All counts were exact.
+All went to a stage without calls, and some also through `mapAsync` to a counter. The four cases ran in turn, three times for 10 s, after a minute of warm-up. All counts were exact.
 
-| Calls of 50 ms | Workers' cores | From a send to its answer in the other stage, ms (p50/p99) | Query, ms | Replicated checkpoint, ms |
+| Calls of 50 ms | Workers' cores | From a send to its answer in the other stage: p50; p99 of each run, ms | Query p99, ms | Replicated checkpoint p50, ms |
 |---|---|---|---|---|
-| None | 0.50; 0.49 | 41/53; 41/60 | 0.3/4; 0.5/6 | 22/47; 26/99 |
-| 2,000/s, `HttpClient` | 2.04; 1.26 | 41/71; 41/58 | 0.5/6; 0.4/4 | 36/164; 21/71 |
-| 20,000/s, a timer | 1.14; 1.17 | 41/59; 41/56 | 0.6/6; 0.5/6 | 26/82; 35/112 |
+| None | 0.49, 0.43, 0.46 | 41; 48, 53, 48 | 2.2, 4.6, 4.5 | 18, 17, 21 |
+| 2,000/s, a timer | 0.65, 0.62, 0.60 | 41; 52, 58, 66 | 3.5, 4.2, 4.5 | 19, 23, 20 |
+| 2,000/s, `HttpClient` | 1.18, 1.29, 1.24 | 41; 53, 77, 65 | 2.9, 5.2, 5.3 | 20, 25, 27 |
+| 20,000/s, a timer | 1.05, 0.87, 0.88 | 41; 61, 70, 55 | 4.6, 4.5, 4.1 | 26, 25, 22 |
+
+A call costs about 80 µs at 2,000 a second and 20 to 30 µs at 20,000, with its timer, its shuffles and the counter. The JDK's HTTP client adds about 310 µs.
+In the first 25 s of new JVMs, 20,000 calls a second saturated the cores: the other stage's p99 was 253 ms, and the counter's lag 2 to 3.5 s.
+
+With a service that let all new calls time out for 100 s under 20,000 events a second, up to 409 MB were pending (before keys counted towards the limit). The other stage stayed at 41 ms (p99 76 to 94),
+replicated checkpoints took 25 to 33 ms (p99 up to 372), and the backlog was gone about 30 s after the service had returned.
+
+**Not built.** After an outage, held keys wait for their own retry, for up to a minute. A shorter delay would send a failing service more calls than the input has events.

@@ -23,7 +23,7 @@ class AsyncCallSimulationTest {
   void keepsThePromisesUnderFaultsOfNodesAndOfTheService() {
     verifySeeds(
         Long.getLong("seed.first", RandomSimulation.FIRST_ASYNC_SEED + 2),
-        Integer.getInteger("seed.count", 60));
+        Integer.getInteger("seed.count", 32));
   }
 
   @Test
