@@ -825,29 +825,6 @@ ownership epoch, a number that rises with every attempt and every handoff. The c
 | `keyflow_location_lookups_total` | Requests for the location table |
 | `keyflow_query_connections`, `..._refused_total`, `..._evicted_total`, `..._reclaimed_total` | Connections that are open, refused, closed for their buffers, and closed to admit another |
 
-## Ambiguous records
-
-A restore fetches the Kafka offset of each later held, rejected or replayed record, and lists those that compaction has removed under new IDs.
-A topic counts as compacted if its `cleanup.policy` includes `compact` or is unreadable (grant DescribeConfigs), or if the first 64 KiB to read of
-a partition lack an offset. Its other such records become `ambiguous`, because compaction can remove them before the job reads them again.
-With such a topic or a removed record, a restore also lists set-aside output and timers' events as `ambiguous`, like any removed record that the
-restored state may have, and needs `--skip-missing-input` to replace a damaged checkpoint.
-
-A restore that skips input lists a record as `ambiguous` if it cannot tell whether the job repeats it. Check its key, and then delete it or
-replay it with `--kind ambiguous ID`.
-
-| Record | It is ambiguous if |
-|---|---|
-| An event that a timer emitted, or that was held or replayed after its file was renamed or dropped | The restored state is not empty, or some input is read again |
-| A line of a file, if 0.2.0 stored it, its event was held or replayed, or another file has the same first line | Some files that reach its offset are skipped and others are not: its name can have passed between them. Or another record at that offset can be the same line |
-| Such a line, or a Kafka record that 0.2.0 stored or whose event was held or replayed | An earlier restore has accepted a recreated topic or a deleted file, from which it can derive |
-| A record of a file or topic that an earlier restore has dropped | The savepoint has no position in it, and is another cluster's, from before a lost log, or separated from the record by a restore of older state |
-| A later record, after a restore [at other positions](../docs/operations.md#restoring-at-other-positions) or on another topic | The job does not certainly read it again, unless the positions are `earliest`. A mirror has it at another offset |
-| A record of a topic or file that has lost its end | The restored state precedes that truncation, after which offsets are reused |
-| Replayed output, or a replayed event of a timer | A later record can be the same one |
-
-An event can have several ambiguous records: one for each stage and file name under which it has failed. Replay at most one.
-
 ## The invariants with their special cases
 
 | ID | Invariant |
