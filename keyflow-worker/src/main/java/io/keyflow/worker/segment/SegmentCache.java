@@ -35,6 +35,7 @@ final class SegmentCache {
 
   private static final int MAX_UNUSED_TICKS_WHILE_FILLING = 3;
   private static final int TICKS_PER_LISTING = 60;
+  private static final int TICKS_PER_LISTING_AFTER_DAMAGE = 3;
 
   /** After this many ticks with failing writes, nothing waits for this worker's downloads. */
   private static final int MAX_FAILING_TICKS = 10;
@@ -143,7 +144,8 @@ final class SegmentCache {
       return;
     }
     scheduler.schedule(TICK_INTERVAL, this::runTick);
-    if (tickCount++ % TICKS_PER_LISTING == 0 || !files.isListed()) {
+    int ticksPerListing = files.hasNewDamage() ? TICKS_PER_LISTING_AFTER_DAMAGE : TICKS_PER_LISTING;
+    if (tickCount++ % ticksPerListing == 0 || !files.isListed()) {
       files.startListing(this::updateDownloads);
     }
     failingTickCount = files.getWriteFailure().isPresent() ? failingTickCount + 1 : 0;

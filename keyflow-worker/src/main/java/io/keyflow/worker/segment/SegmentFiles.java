@@ -74,6 +74,7 @@ final class SegmentFiles {
   private long queuedWriteBytes;
   private boolean isListing;
   private boolean isListed;
+  private boolean hasNewDamage;
   private Optional<String> writeFailure = Optional.empty();
 
   SegmentFiles(Disk disk, Scheduler scheduler) {
@@ -88,6 +89,11 @@ final class SegmentFiles {
   /** Returns whether the files of earlier processes are known. */
   boolean isListed() {
     return isListed;
+  }
+
+  /** Returns whether a read has failed since the latest listing, so other files may be gone too. */
+  boolean hasNewDamage() {
+    return hasNewDamage;
   }
 
   long getUsedBytes() {
@@ -128,6 +134,7 @@ final class SegmentFiles {
   void markDamaged(SegmentId id) {
     File file = files.get(id);
     if (file != null) {
+      hasNewDamage |= !file.isDamaged;
       file.isDamaged = true;
     }
   }
@@ -227,6 +234,7 @@ final class SegmentFiles {
   void startListing(Runnable listener) {
     if (!isListing) {
       isListing = true;
+      hasNewDamage = false;
       callDisk(
           this::listSegments,
           sizes -> {

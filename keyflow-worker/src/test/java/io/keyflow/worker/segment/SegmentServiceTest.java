@@ -87,6 +87,18 @@ class SegmentServiceTest {
   }
 
   @Test
+  void downloadsAllLostFilesSoonAfterOneReadHasMissed() {
+    List<SegmentUsage> segments = Stream.generate(this::writeSegment).limit(5).toList();
+    service.setOwnedSegments(segments, true);
+    disk.loseFiles(1);
+
+    assertThat(readKey(segments.getFirst())).isEqualTo(KEY);
+    runSeconds(5);
+
+    assertThat(disk.getFileNames()).hasSize(5);
+  }
+
+  @Test
   void readsAndWritesWhileTheDiskIsStalled() {
     SegmentUsage segment = writeSegment();
     disk.stallFor(Duration.ofMinutes(1));
