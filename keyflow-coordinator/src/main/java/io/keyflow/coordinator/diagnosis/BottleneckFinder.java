@@ -35,6 +35,9 @@ final class BottleneckFinder {
   private static final double MIN_HOT_KEY_SHARE = 0.3;
   private static final double MIN_SLOWDOWN = 2;
 
+  /** In records per second. */
+  private static final double MAX_STALLED_RATE = 0.5;
+
   /** A task that is mostly idle has small batches, so its time per record means little. */
   private static final double MIN_SLOW_BUSY_RATIO = 0.3;
 
@@ -123,7 +126,11 @@ final class BottleneckFinder {
             .orElse(null);
     Bottleneck.Cause cause;
     String explanation;
-    if (isSlow && hotKey == null) {
+    if (taskRate < MAX_STALLED_RATE) {
+      cause = Bottleneck.Cause.STALLED;
+      explanation =
+          "That task waits for a cold key, a table or a call, or runs only timers. Check the wait reasons before adding workers.";
+    } else if (isSlow && hotKey == null) {
       cause = Bottleneck.Cause.SLOW_WORKER;
       explanation =
           "That task takes %d times as long per record as the other workers'. Check its machine, and whether some of its %s are expensive."
@@ -153,7 +160,7 @@ final class BottleneckFinder {
         operator.id(),
         cause,
         worker.name(),
-        hotKey == null ? null : hotKey.getKey(),
+        cause == Bottleneck.Cause.HOT_KEY ? requireNonNull(hotKey).getKey() : null,
         "%s '%s' is the bottleneck: its tasks are %d%% busy on average, and one on %s is %d%% busy with %d records/s. %s"
             .formatted(
                 isSource ? "Source" : "Stage",
@@ -193,7 +200,7 @@ final class BottleneckFinder {
       }
     }
     OperatorStatistics tasks = busiest.findOperator(operator.id()).orElseThrow();
-    return otherBusyRatio == 0
+    return otherBusyRatio == 0 || tasks.getBusiestTaskRecordsPerSecond() < MAX_STALLED_RATE
         ? 0
         : tasks.getMaxBusyRatio()
             / Math.max(1, tasks.getBusiestTaskRecordsPerSecond())

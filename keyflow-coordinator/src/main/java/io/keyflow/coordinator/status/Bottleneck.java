@@ -30,6 +30,8 @@ public record Bottleneck(
     /** That task has more input than the others. */
     SKEW,
     /** That task takes much longer per record than those of the other workers. */
-    SLOW_WORKER
+    SLOW_WORKER,
+    /** That task completes almost no records. */
+    STALLED
   }
 }

@@ -85,6 +85,21 @@ class BottleneckFinderTest {
   }
 
   @Test
+  void blamesNeitherAKeyNorAWorkerForATaskThatCompletesNothing() {
+    addTask(left, "stage:first", 0, 1, 0);
+    addTask(right, "stage:first", 1000, 0.2f, 0);
+    left.addHotKeysBuilder()
+        .setStage("first")
+        .setKey("a")
+        .setRecordsPerSecond(9)
+        .setTaskFraction(1);
+
+    assertThat(findBottleneck()).map(Bottleneck::cause).contains(Bottleneck.Cause.STALLED);
+    assertThat(findBottleneck()).map(Bottleneck::hotKey).isEmpty();
+    assertThat(BottleneckFinder.findSlowWorker(listOperators(), listWorkers())).isEmpty();
+  }
+
+  @Test
   void findsNoSlowWorkerAmongMostlyIdleOnes() {
     addTask(left, "stage:first", 100, 0.05f, 0);
     addTask(right, "stage:first", 100, 0.005f, 0);
