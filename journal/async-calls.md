@@ -56,4 +56,7 @@ In the first 25 s of new JVMs, 20,000 calls a second saturated the cores: the ot
 With a service that let all new calls time out for 100 s under 20,000 events a second, up to 409 MB were pending (before keys counted towards the limit). The other stage stayed at 41 ms (p99 76 to 94),
 replicated checkpoints took 25 to 33 ms (p99 up to 372), and the backlog was gone about 30 s after the service had returned.
 
+**Open.** 799 of 800 further seeds passed. In seed 4,000,002,277 the job restarts from checkpoint 0 at 6.5 s, and at 9.9 s an answer with a lag of 4.6 s lacks older events.
+The likely cause, not confirmed: the backlog arrives before the sources report any time, so its events keep the attempt's initial time, which no later report lowers.
+
 **Not built.** After an outage, held keys wait for their own retry, for up to a minute. A shorter delay would send a failing service more calls than the input has events.
