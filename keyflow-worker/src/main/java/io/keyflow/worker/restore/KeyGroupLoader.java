@@ -41,6 +41,9 @@ public final class KeyGroupLoader {
   private static final Logger LOG = LoggerFactory.getLogger(KeyGroupLoader.class);
   private static final int READS_PER_BATCH = 8;
 
+  /** A preload leaves most cores to the compilers and to the rest of the start. */
+  private static final int THREADS_PER_PRELOAD_THREAD = 4;
+
   /** A leader that has not started an attempt with this worker by then may never do so. */
   private static final Duration PRELOAD_TIMEOUT = Duration.ofSeconds(10);
 
@@ -111,7 +114,7 @@ public final class KeyGroupLoader {
               new CheckpointReader(store, snapshot),
               cache,
               this::advanceLoading);
-      preload.startLoading(keyGroups, parallelism);
+      preload.startLoading(keyGroups, Math.max(1, parallelism / THREADS_PER_PRELOAD_THREAD));
     }
   }
 
