@@ -48,6 +48,9 @@ In the run above, the disks had 3.2 times the live cold state and the store 5.5 
 - A disk kept every unused file for 20 s. A file that its key group no longer refers to now goes once the durable checkpoint has advanced in four different seconds. Files of key groups that have left still wait, because a seed may be repeated.
 - The store keeps what the retained checkpoints refer to, which is all that was written in the last 30 to 40 s. Only a lower `checkpoint.retained-count` changes that.
 
+That run was not repeated after the change. A reduced `archive` (200,000 parcels, 2 workers, 1,500 scans/s of which 5% are late, 130 s) ended with segments of 1.15 times the live cold state on each disk and in the store.
+It loaded or expired only about a tenth of that state, so it does not show the bound of a long run.
+
 ## Protection includes the download
 
 A copy without its segments is still promoted, because reading cold keys from the store is better than a fallback. So the log lists it as before, and each holder reports beside that which key groups it has downloaded.
