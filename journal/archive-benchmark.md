@@ -34,3 +34,19 @@ It was valid: 313,549 parcels, 44,793 histories and 3,160 expiries matched the o
 | A restart of all nodes: a leader; all keys served | 21.6 s; 35.0 s, with 37 MB of blocks from the disks and 7 MB from the store |
 
 In both runs with a restart, the final check took about as long as that outage. The probable cause is that the TTL does not count an outage, so the check waits for the last expiries. It waits for at most two minutes, so longer outages in one run may give a false violation.
+
+## A fiftieth of the parcels
+
+Three valid runs of 7aabc136 on one idle machine of 32 cores, with a local directory as the store and an unlimited page cache. [archive-fleet](archive-fleet.md) has the full size.
+
+```sh
+keyflow bench --profile archive --parcels 2000000 --workers 12 --partitions 12 --scan-rate 40000 --query-rate 12000 --clients 16 --duration 20s --fault lose-machine
+```
+
+| Figure | Median and range |
+|---|---|
+| Recovery time after a machine's loss; protected again, s | 0.32 (0.28-0.36); 7.3 (6.9-8.5) |
+| `location` p99, hot and cold, ms | 2.1 (2.0-2.3) and 4.3 (4.1-4.4) |
+| `history` p99, hot and cold, ms | 2.7 (2.6-2.8) and 4.1 (4.1-4.7) |
+| The workers' disks and the store, for 2.3 GB of compressed cold state, GB | 4.9 and 2.8 |
+| Resident memory and CPU of all workers | 4.8 GB, 5.3 cores (5.0-5.4) |

@@ -31,7 +31,7 @@ All figures are from 4 cores of a shared machine at a load average of 40 to 80, 
 | All state is restored | 40.4 | 31.8, with 241 MB from the disks and none from the store |
 | All keys are served | 43.3 | 33.4 |
 
-So two thirds pass before there is a leader, while the workers only wait. **A worker now loads the snapshot on its disk in that time**, and afterwards applies only the later blocks. Its gain is not measured.
+So two thirds pass before there is a leader, while the workers only wait. **A worker now loads the snapshot on its disk in that time**, and afterwards applies only the later blocks.
 It loads the previous snapshot if the latest completed under three seconds before the stop, and then discards about a tenth.
 
 Three coordinators alone, with their cache, on the same cores:
@@ -44,6 +44,26 @@ Three coordinators alone, with their cache, on the same cores:
 | The former and `-XX:TieredStopAtLevel=1` | 3.3; 3.3 | 3.3 | 1.1 |
 
 Omitting the optimizing compiler is the largest gain on saturated cores. It was not adopted, because its cost for a leader of 1,000 workers is unknown. Each of these elections took about five terms.
+
+## The restart of `dense`
+
+At full size, the restart took 12.9 s with the cache and 10.3 s before it. A profile at a sixth of the size showed nothing unusual: the preload did nine tenths of the work, at 6 CPU-seconds for each GB, of which a third cleared new pages.
+The guess was that four workers' 32 loading threads starve their compilers on 8 cores. So the preload now has a quarter of the threads.
+
+323eed23 alternated with a later build that has this change, among others, on an idle machine of 32 cores with the caches of `keyflow train`. The third pair had a noisy host, and its first run is invalid.
+
+| Seconds after SIGKILL | 323eed23 | With the change |
+|---|---|---|
+| A leader is elected | 3.2, 3.3, 6.7 | 3.7, 4.2, 6.7 |
+| The attempt starts | 4.6, 4.2, 8.1 | 4.4, 4.8, 7.4 |
+| All state is restored | 11.0, 11.1, 14.4 | 10.0, 10.3, 11.8 |
+| `serving_seconds` | 13.8, 14.0, 17.6 | 12.7, 13.2, 14.4 |
+| Recovery time | 26.8, 28.7, 57.5 | 29.4, 30.6, 48.2 |
+| CPU-seconds of the loading threads | 42, 42, 51 | 35, 35, 36 |
+
+Every pair served earlier, but the recovery time did not improve. All 4.2 GB came from the disks, without waiting for I/O.
+**The workers' 8 cores are the limit:** until the restore ends, they spend 35 s on loading, about 25 s on compiling and 4 s on the JVMs' start, which is 8 s. No ordering of that work reaches 5 s.
+It needs compiled code in the cache, which JDK 25 lacks, or a snapshot that is mapped instead of rebuilt. 985ad244 was not profiled, so why its restore took only 4.2 s is still unknown.
 
 ## Undo records
 
