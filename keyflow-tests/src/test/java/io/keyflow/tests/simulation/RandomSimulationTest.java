@@ -13,6 +13,9 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import io.keyflow.testsupport.ExpectedFailure;
 
 class RandomSimulationTest {
   private static final int SEED_COUNT = 2_000;
@@ -103,6 +106,13 @@ class RandomSimulationTest {
   @Test
   void givesNoAnswerThatIsStalerThanItsLagAfterAResume() {
     assertThat(listFailures(5_028_456)).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {728_517, 1_000_711_059})
+  @ExpectedFailure(bug = "lag-after-handoff", message = "is staler than its lag")
+  void includesAnEarlierStagesHeldKeysInTheLagAtAHandoff(int seed) {
+    assertThat(listFailures(seed)).isEmpty();
   }
 
   @Test
