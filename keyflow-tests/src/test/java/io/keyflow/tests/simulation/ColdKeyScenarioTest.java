@@ -9,6 +9,7 @@ import io.keyflow.tests.simulation.fault.DiskFaultKind;
 import io.keyflow.tests.simulation.fault.DiskFaults;
 import io.keyflow.tests.simulation.fault.FaultInjector;
 import io.keyflow.tests.simulation.workload.CountingJob;
+import io.keyflow.testsupport.ExpectedFailure;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
@@ -183,6 +184,31 @@ class ColdKeyScenarioTest extends SimulationScenario {
     driver.waitUntilServing(3);
 
     assertThat(countAnswers()).isEqualTo(cluster.getProducer().getKeys().size());
+  }
+
+  /** After a loss and a join, the backups are not where a first placement would put them. */
+  @Test
+  @ExpectedFailure(bug = "backups-move-in-restart", message = "downloads after the restart")
+  void placesBackupsOnTheDisksThatHaveTheirSegmentsAfterARestart() {
+    int workerCount = 4;
+    startColdCluster(workerCount);
+    getWorker(0).getProcess().killProcess();
+    driver.waitUntilServing(2);
+    cluster.startWorker(0);
+    driver.waitUntilServing(3);
+    driver.verifyFinalState();
+    segments.waitUntilGarbageIsBounded(2);
+    long assignmentCount = getAssignmentCount();
+
+    cluster.getWorkers().forEach(worker -> worker.getProcess().killProcess());
+    for (int index = 0; index < workerCount; index++) {
+      cluster.startWorker(index);
+    }
+    driver.waitUntilServing(assignmentCount + 1);
+    driver.waitUntil(() -> "no gap", () -> driver.getStatus().redundancyGaps().isEmpty());
+    runForSeconds(2);
+
+    assertThat(segments.sumMeter("segment.downloaded")).as("downloads after the restart").isZero();
   }
 
   @Test
