@@ -1,6 +1,7 @@
 package io.keyflow.tests.process;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
 import static org.junit.jupiter.api.io.CleanupMode.ON_SUCCESS;
 
 import io.keyflow.bench.load.LoadGenerator;
@@ -86,15 +87,23 @@ class ColdKeysIT {
           if (pushed.get(30, TimeUnit.SECONDS)) {
             foundCount++;
             URI uri = URI.create("http://%s/v1/state/location/%s".formatted(address, parcelId));
-            var response =
-                http.send(
-                    HttpRequest.newBuilder(uri).build(), HttpResponse.BodyHandlers.ofString());
+            HttpResponse<String> response = sendWithLocationTable(http, uri);
             assertThat(response.statusCode()).as(response.body()).isEqualTo(200);
           }
         }
       }
     }
     assertThat(foundCount).isGreaterThan(SAMPLED_PARCEL_COUNT / 2);
+  }
+
+  /** Repeats only the refusal of a node that waits for the election of a leader. */
+  private static HttpResponse<String> sendWithLocationTable(HttpClient http, URI uri) {
+    HttpRequest request = HttpRequest.newBuilder(uri).build();
+    return await()
+        .atMost(60, TimeUnit.SECONDS)
+        .until(
+            () -> http.send(request, HttpResponse.BodyHandlers.ofString()),
+            response -> !response.body().contains("no current location table"));
   }
 
   /** Returns the number of files. Their owner may delete or rename any of them meanwhile. */
