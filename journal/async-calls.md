@@ -32,6 +32,7 @@ A rollback or a deployment discards all calls, and a handoff only those of the m
 | Reading `AnswerChecker` | Pending events were excepted from a position like held ones, so a read with `after` could lack an earlier record's result | The offsets end before the first pending event |
 | Seed 4,000,000,059 | A call for input from before a recovery failed after its task had caught up. Timers wait for a held key only during a catch-up, so a later timeout overtook the event | `TimerGate` counts the catch-up until its calls have ended |
 | A bounded backfill with a lost worker (`InputRangeScenarioTest`) | Until a source has passed an end of a new split, its time is an estimate: first its start, then the records' timestamps, of which a wrong one raises it again. Pending events kept such times, so `lag_ms` was too low after the confirmation | A decrease of the input's time lowers the stored times, which alone did not fix the run, and an unconfirmed time never raises them |
+| Seed 4,000,002,277, one of 800 | A first backlog arrived before the sources had reported any time. Its events kept the attempt's initial time, and `lag_ms` was too low | Until the input's first confirmed time, a key counts from the least timestamp so far. Doing so in every epoch would overstate the lag of old event times at each handoff |
 | A heap histogram in an outage | 300,000 pending keys took about 380 bytes of heap each, outside every limit | Each counts 1 KiB towards `worker.held-events-size` |
 | The same run | A lag of 86 s had no wait reason | `CALLS_DELAYED` |
 
@@ -55,8 +56,5 @@ In the first 25 s of new JVMs, 20,000 calls a second saturated the cores: the ot
 
 With a service that let all new calls time out for 100 s under 20,000 events a second, up to 409 MB were pending (before keys counted towards the limit). The other stage stayed at 41 ms (p99 76 to 94),
 replicated checkpoints took 25 to 33 ms (p99 up to 372), and the backlog was gone about 30 s after the service had returned.
-
-**Open.** 799 of 800 further seeds passed. In seed 4,000,002,277 the job restarts from checkpoint 0 at 6.5 s, and at 9.9 s an answer with a lag of 4.6 s lacks older events.
-The likely cause, not confirmed: the backlog arrives before the sources report any time, so its events keep the attempt's initial time, which no later report lowers.
 
 **Not built.** After an outage, held keys wait for their own retry, for up to a minute. A shorter delay would send a failing service more calls than the input has events.

@@ -72,6 +72,7 @@ class PendingEventsTest {
   /** Q3. */
   @Test
   void lowersTheInputTimesOfPendingEventsWhenASourceFindsABacklog() {
+    held.getAsyncCalls().setInputDueMillis(0);
     held.setReadUpTo(20_000, Duration.ofSeconds(20).toNanos());
     sendEvents("a", "first", "second");
     held.setReadUpTo(1000, Duration.ofSeconds(1).toNanos());
@@ -82,6 +83,25 @@ class PendingEventsTest {
     assertThat(held.getReadUpToLimitMillis()).isEqualTo(1000);
     completeCalls(1);
     assertThat(held.getReadUpToLimitMillis()).isEqualTo(30_000);
+  }
+
+  /** Q3. The second event is the oldest, and the third has a wrong clock. */
+  @Test
+  void followsTheTimestampsOfABacklogThatPrecedesTheFirstConfirmedTime() {
+    held.setReadUpTo(20_000, Duration.ofSeconds(20).toNanos());
+    test.sendEvents("a", 5000, "first");
+    test.sendEvents("a", 1000, "second");
+    test.sendEvents("b", 90_000, "third");
+    held.getAsyncCalls().setInputDueMillis(21_000);
+    held.setReadUpTo(21_000, Duration.ofSeconds(21).toNanos());
+    sendEvents("b", "fourth");
+
+    completeCalls(0);
+    assertThat(held.getReadUpToLimitMillis()).isEqualTo(1000);
+    completeCalls(2);
+    assertThat(held.getReadUpToLimitMillis()).isEqualTo(1000);
+    completeCalls(1);
+    assertThat(held.getReadUpToLimitMillis()).isEqualTo(21_000);
   }
 
   @Test

@@ -54,7 +54,8 @@ public sealed interface HeldItem {
    * @param origin null if the event derives from a timer
    * @param schema the stored form of the payload's schema
    * @param readUpToMillis the wall-clock time up to which a {@code mapAsync} stage had all its
-   *     input at the event's arrival (Q3); 0 in another stage
+   *     input at the event's arrival (Q3); 0 in another stage, and before the input's first
+   *     confirmed time
    */
   @SuppressWarnings("ArrayRecordComponent")
   record Event(

@@ -76,10 +76,10 @@ final class HeldKeyStorage {
 
   /** Lets later stages advance to the arrival of {@code firstEvent} in a {@code mapAsync} stage. */
   void advanceLimits(GroupedKey key, HeldKey header, HeldItem.Event firstEvent) {
-    long readUpToMillis = firstEvent.readUpToMillis();
+    long readUpToMillis =
+        firstEvent.readUpToMillis() == 0 ? header.readUpToMillis : firstEvent.readUpToMillis();
     long watermark = firstEvent.clocks().watermark();
-    if (readUpToMillis == 0
-        || (readUpToMillis == header.readUpToMillis && watermark == header.watermarkLimit)) {
+    if (readUpToMillis == header.readUpToMillis && watermark == header.watermarkLimit) {
       return;
     }
     inputTimes.replaceKeyTime(header.readUpToMillis, readUpToMillis);
@@ -104,10 +104,17 @@ final class HeldKeyStorage {
         }
       }
       if (header.readUpToMillis > maxMillis) {
-        inputTimes.replaceKeyTime(header.readUpToMillis, maxMillis);
-        header.readUpToMillis = maxMillis;
+        limitInputTime(header, maxMillis);
         writeHeader(key, header);
       }
+    }
+  }
+
+  /** Lowers the input time of a counted key to {@code maxMillis}. The caller stores the header. */
+  void limitInputTime(HeldKey header, long maxMillis) {
+    if (header.readUpToMillis > maxMillis) {
+      inputTimes.replaceKeyTime(header.readUpToMillis, maxMillis);
+      header.readUpToMillis = maxMillis;
     }
   }
 

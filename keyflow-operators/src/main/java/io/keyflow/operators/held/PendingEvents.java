@@ -41,6 +41,9 @@ final class PendingEvents<O> {
   /** The greatest input time that an event has got since the last rollback or correction. */
   private long maxInputNanos = Long.MIN_VALUE;
 
+  /** The least timestamp of the events that have preceded the input's first confirmed time. */
+  private long minUndatedMillis = Long.MAX_VALUE;
+
   /** {@code firstCallListener} gets each key whose first event can be applied. */
   PendingEvents(
       StageNode<O> stage,
@@ -104,7 +107,18 @@ final class PendingEvents<O> {
 
   /** Stores an event that has arrived. {@code header} is that of its key, and may be a new one. */
   void addEvent(GroupedKey key, HeldKey header, HeldItem.Event event, long readUpToMillis) {
-    HeldItem.Event timedEvent = event.withInputTimes(readUpToMillis, calls.getInputDueMillis());
+    long dueMillis = calls.getInputDueMillis();
+    boolean isUndated =
+        dueMillis == Long.MIN_VALUE && event.clocks().sourceTime() == Long.MIN_VALUE;
+    if (isUndated) {
+      // No source has ever confirmed a time, so only timestamps tell the age of a backlog (Q3).
+      if (event.timestamp() > 0) {
+        minUndatedMillis = Math.min(minUndatedMillis, event.timestamp());
+      }
+      storage.limitInputTime(header, Math.min(readUpToMillis, minUndatedMillis));
+    }
+    // An event without an input time leaves that of its key unchanged.
+    HeldItem.Event timedEvent = event.withInputTimes(isUndated ? 0 : readUpToMillis, dueMillis);
     storage.getInputTimes().rememberPresentTime();
     maxInputNanos = Math.max(maxInputNanos, storage.getInputTimes().getPresentNanos());
     storage.storeItem(key, header, timedEvent);
@@ -137,6 +151,7 @@ final class PendingEvents<O> {
   /** Discards all calls, because the store is rolled back or closed. */
   void discardCalls() {
     calls.discardAllCalls();
+    minUndatedMillis = Long.MAX_VALUE;
     maxInputNanos = Long.MIN_VALUE;
   }
 

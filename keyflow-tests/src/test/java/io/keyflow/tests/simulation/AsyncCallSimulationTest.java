@@ -26,6 +26,14 @@ class AsyncCallSimulationTest {
         Integer.getInteger("seed.count", 32));
   }
 
+  /** The job restarts from checkpoint 0, and reads its backlog before it reports a time (Q3). */
+  @Test
+  @Tag("long")
+  void reportsTheLagOfAFirstBacklogThatAwaitsItsCalls() {
+    var _ =
+        new RandomSimulation(RandomSimulation.FIRST_ASYNC_SEED + 2277, 0).runSimulation(_ -> {});
+  }
+
   @Test
   @Tag("long")
   void reproducesRunFromItsSeed() {
