@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.keyflow.tests.simulation.check.DeploymentChecker;
 import io.keyflow.tests.simulation.check.ReplicationCase;
 import io.keyflow.tests.simulation.check.TimeChecker;
+import io.keyflow.testsupport.ExpectedFailure;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -15,7 +16,6 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import io.keyflow.testsupport.ExpectedFailure;
 
 class RandomSimulationTest {
   private static final int SEED_COUNT = 2_000;
