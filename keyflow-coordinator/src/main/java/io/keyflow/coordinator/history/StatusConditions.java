@@ -1,6 +1,5 @@
 package io.keyflow.coordinator.history;
 
-
 import io.keyflow.coordinator.status.Bottleneck;
 import io.keyflow.coordinator.status.ClusterStatus;
 import io.keyflow.coordinator.status.CoordinatorStatus;
