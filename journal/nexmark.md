@@ -29,6 +29,17 @@ These were measured on a machine with a load of 50-110 on 32 cores, so differenc
 
 The last one costs at most 32 MiB per stage in a whole cluster. It does not affect `dense`, whose key groups are large enough that 2.5% is over 2 KiB.
 
+**The parcel job** was drained with and without these changes (300,000 parcels, 20M scans, two workers), in thousand scans per CPU-second. Side by side on the busy machine: 254 and 270 with them, 286 and 257 without.
+Alternately on another machine: 328 and 452 with them, 173, 292 and 379 without, while that host became steadily faster. Neither series shows a loss, or could show one under 10%.
+
+## The final table
+
+The two runs differ by up to 30% for one system and query, and by 50% for Flink on q5. So a ratio near 2 or 1 decides nothing.
+The first table includes the compilers and the final one does not, so their difference is no gain. With the compilers, q0's ratio went from 1.07 to 1.13-1.23.
+
+Two faults of the benchmark remain. The checker can query a new topic before the broker knows it, when the expected result is already computed.
+And once, Keyflow's status gave a total lag of 0 during q5's warm-up; the cause was not found.
+
 ## Not chosen
 
 - **A transactional producer of our own**, which would encode whole batches. Profiles put its further gain at a third of the coordinator's time, and q0 would still miss the target.
