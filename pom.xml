@@ -4,7 +4,7 @@
   <modelVersion>4.0.0</modelVersion>
   <groupId>io.keyflow</groupId>
   <artifactId>keyflow-parent</artifactId>
-  <version>0.3.0</version>
+  <version>0.3.1</version>
   <packaging>pom</packaging>
   <description>A stream processor with directly queryable keyed state and exactly-once recovery.</description>
 

@@ -5,7 +5,7 @@
   <!-- It has no parent, whose versions of other libraries an importing project would inherit. -->
   <groupId>io.keyflow</groupId>
   <artifactId>keyflow-bom</artifactId>
-  <version>0.3.0</version>
+  <version>0.3.1</version>
   <packaging>pom</packaging>
   <description>The versions of the modules that jobs and clients use.</description>
   <dependencyManagement>

@@ -5,7 +5,7 @@
   <parent>
     <groupId>io.keyflow</groupId>
     <artifactId>keyflow-parent</artifactId>
-    <version>0.3.0</version>
+    <version>0.3.1</version>
   </parent>
   <artifactId>keyflow-checkpoint</artifactId>
   <description>Checkpoint objects and manifests in a checkpoint store.</description>

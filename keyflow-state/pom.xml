@@ -5,7 +5,7 @@
   <parent>
     <groupId>io.keyflow</groupId>
     <artifactId>keyflow-parent</artifactId>
-    <version>0.3.0</version>
+    <version>0.3.1</version>
   </parent>
   <artifactId>keyflow-state</artifactId>
   <description>Off-heap keyed store, snapshot blocks and rollback.</description>

@@ -1,4 +1,4 @@
-# From the unpacked distribution: docker build -f deploy/Dockerfile -t keyflow:0.3.0 .
+# From the unpacked distribution: docker build -f deploy/Dockerfile -t keyflow:0.3.1 .
 # For your own job, add its jar in a derived image and set KEYFLOW_JOB_JAR and KEYFLOW_JOB_CLASS_NAME.
 FROM eclipse-temurin:25-jre
 COPY bin /opt/keyflow/bin

@@ -61,7 +61,7 @@ spec:
           labelSelector: {matchLabels: {app: keyflow, role: coordinator}}
       containers:
         - name: keyflow
-          image: keyflow:0.3.0
+          image: keyflow:0.3.1
           args: [coordinator, --config, /etc/keyflow/keyflow.yaml]
           env:
             - {name: KEYFLOW_NODE_NAME, valueFrom: {fieldRef: {fieldPath: metadata.name}}}
@@ -121,7 +121,7 @@ spec:
           labelSelector: {matchLabels: {app: keyflow, role: worker}}
       containers:
         - name: keyflow
-          image: keyflow:0.3.0
+          image: keyflow:0.3.1
           args: [worker, --config, /etc/keyflow/keyflow.yaml]
           env:
             - {name: KEYFLOW_NODE_NAME, valueFrom: {fieldRef: {fieldPath: metadata.name}}}

@@ -11,7 +11,7 @@
     <dependencies>
       <dependency>
         <groupId>io.keyflow</groupId><artifactId>keyflow-bom</artifactId>
-        <version>0.3.0</version><type>pom</type><scope>import</scope>
+        <version>0.3.1</version><type>pom</type><scope>import</scope>
       </dependency>
     </dependencies>
   </dependencyManagement>
