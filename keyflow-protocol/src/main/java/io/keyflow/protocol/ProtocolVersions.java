@@ -9,10 +9,10 @@ public final class ProtocolVersions {
   public static final int WIRE_PROTOCOL = 4;
 
   /** {@code Manifest.format_version}; covers the objects that a manifest lists. */
-  public static final int MANIFEST_FORMAT = 5;
+  public static final int MANIFEST_FORMAT = 6;
 
   /** {@code ClusterMetadata.format_version}, and the version of a log entry. */
-  public static final int METADATA_FORMAT = 5;
+  public static final int METADATA_FORMAT = 6;
 
   private ProtocolVersions() {}
 }

@@ -9,6 +9,9 @@ import java.util.Optional;
 
 /** Compares the cluster's feature level with the levels that a node supports (V1). */
 public final class FeatureLevels {
+  /** The level that release 0.3.1 adds. Below it, nodes of release 0.3.0 may be members. */
+  public static final int SECOND_LEVEL = 2;
+
   private static final int FIRST_LEVEL = 1;
 
   private static final NodeVersion LOCAL_VERSION =
@@ -39,6 +42,11 @@ public final class FeatureLevels {
   /** The data of a release without feature levels continues at the first one. */
   public static int getLevelNumber(ClusterMetadata metadata) {
     return Math.max(FIRST_LEVEL, metadata.getFeatureLevel());
+  }
+
+  /** Returns whether the cluster of {@code metadata} is at {@code levelNumber} or above. */
+  public static boolean hasLevel(ClusterMetadata metadata, int levelNumber) {
+    return getLevelNumber(metadata) >= levelNumber;
   }
 
   /**
