@@ -258,9 +258,17 @@ public abstract class ScheduledConnection extends ChannelInboundHandlerAdapter {
       isQuerySuspended = true;
       return false;
     }
+    if (!tryRead(query, waitStartNanos, decision == Decision.READ)) {
+      return false;
+    }
     // A recovery can begin between the first check and the read.
-    return tryRead(query, waitStartNanos, decision == Decision.READ)
-        && !(executor.getOutcome() == Outcome.RECOVERING && awaitKey(query));
+    if (executor.getOutcome() != Outcome.RECOVERING || !awaitKey(query)) {
+      return true;
+    }
+    if (waits != null) {
+      waits.getStartedReads().restartReads(); // They were read before this query's next execution.
+    }
+    return false;
   }
 
   /** Returns whether the query is suspended until the end of a handoff or a recovery. */

@@ -1,5 +1,6 @@
 package io.keyflow.query.execution;
 
+import io.keyflow.query.backend.ReadOptions;
 import io.keyflow.query.backend.ReadWait;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
@@ -15,17 +16,27 @@ import org.jspecify.annotations.Nullable;
  * read. Their deadlines count from then.
  *
  * <p>Invariant (P5): none keeps an answer if an earlier read may yet read its key, so the answers
- * of a pipeline never go backwards.
+ * of a pipeline never go backwards. A wait, which may hold an answer, goes only to a query with the
+ * view, the key and the options for which it was started (P4).
  *
  * <p>Thread ownership: confined to the connection's event loop.
  */
 final class StartedReads {
   private record Read(
       ByteBuffer key,
+      int viewIndex,
+      ReadOptions options,
       int requestBytes,
       @Nullable ReadWait readWait,
       long startNanos,
-      long chargedBytes) {}
+      long chargedBytes) {
+    boolean matchesQuery(Query query) {
+      return requestBytes == query.getRequestBytes()
+          && viewIndex == query.getRequestedViewIndex()
+          && key.equals(ByteBuffer.wrap(query.getKey(), 0, query.getKeyLength()))
+          && options.equals(query.getOptions());
+    }
+  }
 
   private final WaitBudget budget;
   private final Deque<Read> reads = new ArrayDeque<>();
@@ -49,9 +60,14 @@ final class StartedReads {
     Read next = reads.peek();
     // The positions have been reached, so the later reads can now take their answers too.
     if (hasAnswer(wait) && next != null && next.readWait != null && !hasAnswer(next.readWait)) {
-      reads.reversed().forEach(read -> earlierStartNanos.addFirst(read.startNanos));
-      discardReads();
+      restartReads();
     }
+  }
+
+  /** Discards the waits and the answers of the started reads, and keeps their deadlines. */
+  void restartReads() {
+    reads.reversed().forEach(read -> earlierStartNanos.addFirst(read.startNanos));
+    discardReads();
   }
 
   /** Returns the size of the requests of the first read and of the started ones. */
@@ -73,7 +89,15 @@ final class StartedReads {
     }
     long startNanos =
         earlierStartNanos.isEmpty() ? executor.getClockNanos() : earlierStartNanos.remove();
-    reads.add(new Read(key, query.getRequestBytes(), wait, startNanos, bytes));
+    reads.add(
+        new Read(
+            key,
+            query.getRequestedViewIndex(),
+            query.getOptions(),
+            query.getRequestBytes(),
+            wait,
+            startNanos,
+            bytes));
     requestBytes += query.getRequestBytes();
     if (!hasAnswer(wait)) {
       unansweredCountsByKey.merge(key, 1, Integer::sum);
@@ -83,6 +107,9 @@ final class StartedReads {
 
   /** Gives the connection's next read its wait, if any, and returns when it was started. */
   long continueRead(Query query, long nowNanos) {
+    if (!reads.isEmpty() && !reads.element().matchesQuery(query)) {
+      restartReads();
+    }
     if (reads.isEmpty()) {
       return earlierStartNanos.isEmpty() ? nowNanos : earlierStartNanos.remove();
     }
