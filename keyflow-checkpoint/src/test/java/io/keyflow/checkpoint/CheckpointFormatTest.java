@@ -50,11 +50,12 @@ class CheckpointFormatTest {
         "/format-3/",
         "/manifest-3/",
         "/manifest-4/",
-        "/manifest-5/"
+        "/manifest-5/",
+        "/manifest-6/"
       })
   void readsTheStoredSampleOfEachFormatVersion(String directory) throws IOException {
     List<String> names = new ArrayList<>(SampleCheckpoint.NAMES);
-    if (directory.equals("/manifest-5/")) {
+    if (directory.equals("/manifest-5/") || directory.equals("/manifest-6/")) {
       names.add(SampleCheckpoint.PARENT_NAME);
     }
     for (String name : names) {
@@ -117,7 +118,7 @@ class CheckpointFormatTest {
     store.writeObject(SampleCheckpoint.MANIFEST_NAME, manifest);
 
     assertThatThrownBy(() -> SampleCheckpoint.readContent(store))
-        .hasMessageContaining("the format version is 9, expected 1 to 5");
+        .hasMessageContaining("the format version is 9, expected 1 to 6");
   }
 
   @Test
