@@ -32,7 +32,7 @@ final class RatisInternals {
   }
 
   /** {@code name} must not be overloaded. */
-  static void callMethod(Object target, String name, @Nullable Object... arguments) {
+  static @Nullable Object callMethod(Object target, String name, @Nullable Object... arguments) {
     try {
       Method method =
           Arrays.stream(target.getClass().getDeclaredMethods())
@@ -40,7 +40,7 @@ final class RatisInternals {
               .findFirst()
               .orElseThrow(NoSuchMethodException::new);
       method.setAccessible(true);
-      method.invoke(target, arguments);
+      return method.invoke(target, arguments);
     } catch (ReflectiveOperationException e) {
       throw createError(name, e);
     }

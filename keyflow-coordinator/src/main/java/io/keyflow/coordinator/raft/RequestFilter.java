@@ -57,9 +57,10 @@ record RequestFilter(
       RaftServer server, @Nullable Object request, Callable<@Nullable Object> delivery)
       throws Exception {
     checkGate(request);
-    if (request instanceof RequestVoteRequestProto vote && !vote.getPreVote()) {
+    if (request instanceof RequestVoteRequestProto vote) {
       checkCandidate(vote);
-      Object reply = delivery.call();
+      var unlisted = new UnlistedCandidateVote(server.getDivision(RaftMemberConfig.GROUP_ID), vote);
+      Object reply = unlisted.isApplicable() ? unlisted.castVote() : delivery.call();
       // A new process that was found meanwhile may have polled this member before the vote.
       checkCandidate(vote);
       return reply;
@@ -96,8 +97,9 @@ record RequestFilter(
   }
 
   private void checkCandidate(RequestVoteRequestProto vote) throws IOException {
-    if (!identity.allowsCandidate(
-        vote.getServerRequest().getRequestorId().toStringUtf8(), vote.getCandidateTerm())) {
+    if (!vote.getPreVote()
+        && !identity.allowsCandidate(
+            vote.getServerRequest().getRequestorId().toStringUtf8(), vote.getCandidateTerm())) {
       throw new IOException(
           "A coordinator may have restarted during the election of term "
               + vote.getCandidateTerm());

@@ -28,6 +28,7 @@ import org.apache.ratis.proto.RaftProtos.StateMachineLogEntryProto;
 import org.apache.ratis.protocol.ClientId;
 import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.protocol.TermIndex;
+import org.apache.ratis.server.storage.RaftStorageMetadata;
 import org.apache.ratis.statemachine.impl.BaseStateMachine;
 import org.apache.ratis.thirdparty.com.google.protobuf.ByteString;
 import org.apache.ratis.util.ProtoUtils;
@@ -39,6 +40,10 @@ import org.junit.jupiter.api.Test;
 class FollowerAppendTest extends RaftGroupFixture {
   private static final int LEADER_INDEX = 1;
   private static final int CANDIDATE_INDEX = 2;
+
+  /** A member that the follower knows from its peers' reports, but not from its Raft log. */
+  private static final int ADDED_INDEX = 3;
+
   private static final MemberPosition EMPTY_LOG = new MemberPosition(0, TermIndex.INITIAL_VALUE);
 
   private volatile CompletableFuture<Boolean> flushPermit = new CompletableFuture<>();
@@ -65,7 +70,9 @@ class FollowerAppendTest extends RaftGroupFixture {
     member = new RaftMember(config, new TestMember(config), _ -> stallingStateMachine, _ -> {});
     var report = CoordinatorReport.newBuilder().setProcessId(identity.getProcessId()).build();
     List<String> names =
-        IntStream.range(0, 3).mapToObj(index -> getPeerId(index).toString()).toList();
+        IntStream.rangeClosed(0, ADDED_INDEX)
+            .mapToObj(index -> getPeerId(index).toString())
+            .toList();
     identity.setPeerNames(names);
     for (int round = 0; round < 2; round++) {
       names.forEach(name -> identity.recordPeer(identity.startPoll(name), report));
@@ -248,6 +255,48 @@ class FollowerAppendTest extends RaftGroupFixture {
     assertThat(reply.getResult()).isEqualTo(AppendEntriesReplyProto.AppendResult.SUCCESS);
     assertThat(reply.getMatchIndex()).isEqualTo(1);
     assertThat(reply.getIsHearbeat()).isFalse();
+  }
+
+  @Test
+  void votesForAMemberWhoseAdditionItHasMissed() throws IOException {
+    flushPermit.complete(true);
+    appendEntries(0, 1).join();
+
+    await().atMost(TIMEOUT).until(() -> requestVote(ADDED_INDEX, 1, 5, /* isPreVote= */ true));
+    assertThat(member.getDivision().getInfo().getCurrentTerm()).isEqualTo(1);
+    assertThat(requestVote(ADDED_INDEX, 2, 5, /* isPreVote= */ false)).isTrue();
+
+    assertThat(member.getDivision().getRaftLog().loadMetadata())
+        .isEqualTo(RaftStorageMetadata.valueOf(2, getPeerId(ADDED_INDEX)));
+    assertThat(requestVote(CANDIDATE_INDEX, 2, 5, /* isPreVote= */ false))
+        .as("a second vote in term 2")
+        .isFalse();
+  }
+
+  @Test
+  void refusesAnAddedMemberThatHasAShorterLogOrAUsedTerm() throws IOException {
+    flushPermit.complete(true);
+    appendEntries(0, 3).join();
+
+    assertThat(requestVote(ADDED_INDEX, 2, 2, /* isPreVote= */ false)).isFalse();
+    assertThat(requestVote(CANDIDATE_INDEX, 3, 5, /* isPreVote= */ false)).isTrue();
+    assertThat(requestVote(ADDED_INDEX, 3, 5, /* isPreVote= */ false)).isFalse();
+    assertThat(requestVote(ADDED_INDEX, 2, 5, /* isPreVote= */ false)).isFalse();
+  }
+
+  /** Returns whether a candidate whose last entry has term 1 gets the vote. */
+  private boolean requestVote(int candidateIndex, long term, long lastIndex, boolean isPreVote)
+      throws IOException {
+    return follower
+        .requestVote(
+            RequestVoteRequestProto.newBuilder()
+                .setServerRequest(createHeader(candidateIndex))
+                .setCandidateTerm(term)
+                .setCandidateLastEntry(TermIndex.valueOf(1, lastIndex).toProto())
+                .setPreVote(isPreVote)
+                .build())
+        .getServerReply()
+        .getSuccess();
   }
 
   private CompletableFuture<AppendEntriesReplyProto> appendEntries(long firstIndex, long lastIndex)
