@@ -350,6 +350,7 @@ public final class StageOperator<O> implements KeyedOperator {
   @Override
   public void retireKeyGroup(int keyGroup, long barrierCheckpointId) {
     heldKeys.removeKeyGroup(keyGroup);
+    indexes.retireKeyGroup(keyGroup);
     store.retireKeyGroup(keyGroup, barrierCheckpointId);
   }
 

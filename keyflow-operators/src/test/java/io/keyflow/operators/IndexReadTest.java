@@ -8,6 +8,7 @@ import io.keyflow.api.codec.Codecs;
 import io.keyflow.api.graph.StageNode;
 import io.keyflow.operators.view.ViewReader;
 import io.keyflow.state.SnapshotMode;
+import java.util.BitSet;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -66,6 +67,29 @@ class IndexReadTest {
     operator.getIndexes().setReadable(true);
     saveCheckpoint(2);
     operator.rollBack(2);
+    assertThat(readValue()).isEqualTo(ViewReader.Result.ABSENT);
+  }
+
+  @Test
+  void keyGroupThatLeavesDuringTheFillStaysUnreadable() {
+    operator.retireKeyGroup(0, 1);
+    operator.getIndexes().startServedEpoch(new BitSet(), false);
+
+    operator.getIndexes().setReadable(true);
+
+    assertThat(readValue()).isEqualTo(ViewReader.Result.UNFILLED);
+    operator.rollBack(1);
+    operator.getIndexes().startServedEpoch(BitSet.valueOf(new long[] {1}), true);
+    assertThat(readValue()).isNotEqualTo(ViewReader.Result.UNFILLED);
+  }
+
+  @Test
+  void keyGroupThatLeavesAfterTheFillStaysReadable() {
+    operator.getIndexes().setReadable(true);
+
+    operator.retireKeyGroup(0, 1);
+    operator.getIndexes().startServedEpoch(new BitSet(), true);
+
     assertThat(readValue()).isEqualTo(ViewReader.Result.ABSENT);
   }
 

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.awaitility.Awaitility.await;
 
+import io.keyflow.query.backend.ReadRefusedException;
 import io.keyflow.runtime.security.NodeSecurity;
 import java.io.IOException;
 import java.net.Socket;
@@ -293,6 +294,25 @@ class SubscriptionTest {
     node.setReadListener(_ -> {});
     node.changeAllKeys();
     assertThat(connection.readReply()).contains("key_length");
+  }
+
+  @Test
+  void reportsLastingRefusalOnceAndResumes() throws IOException {
+    subscribeToKey();
+    node.setReadListener(
+        _ -> {
+          throw new ReadRefusedException("The index is being filled.");
+        });
+    node.changeAllKeys();
+    assertThat(connection.readReply())
+        .isEqualTo("*[smessage, k, {\"error\":\"The index is being filled.\"}]");
+
+    long refusalCount = node.getCount("keyflow.queries", "outcome", "pending");
+    await()
+        .atMost(TIMEOUT)
+        .until(() -> node.getCount("keyflow.queries", "outcome", "pending") > refusalCount + 1);
+    node.setReadListener(_ -> {});
+    assertThat(connection.readReply()).contains("\"version\":43");
   }
 
   @ParameterizedTest

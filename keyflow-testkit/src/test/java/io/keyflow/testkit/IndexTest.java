@@ -39,6 +39,15 @@ class IndexTest {
 
   record Rank(long time) {}
 
+  enum Status {
+    SORTED
+  }
+
+  enum ShiftedStatus {
+    ARRIVED,
+    SORTED
+  }
+
   /** Has the binary form of {@link Rank}, and changes what that has stored. */
   record AbsoluteRank(long time) {
     AbsoluteRank {
@@ -224,6 +233,25 @@ class IndexTest {
   }
 
   @Test
+  void refusesCursorOnlyAfterTheIndexHasGotAnotherType() {
+    try (var before = createStatusHarness(Status.class, Status.SORTED);
+        var unchanged = createStatusHarness(Status.class, Status.SORTED);
+        var shifted = createStatusHarness(ShiftedStatus.class, ShiftedStatus.SORTED)) {
+      sendScans(before, "a A 1", "b A 2");
+      Map<String, String> secondPage = Map.of("cursor", readFirstCursor(before));
+
+      unchanged.restoreCheckpoint(before.takeCheckpoint());
+      shifted.restoreCheckpoint(before.takeCheckpoint());
+
+      assertThat(listKeys(unchanged, "A", secondPage)).containsExactly("b");
+      assertThatThrownBy(() -> listKeys(shifted, "A", secondPage))
+          .hasMessageContaining("Invalid cursor");
+      assertThat(listKeys(shifted, "A", Map.of("cursor", readFirstCursor(shifted))))
+          .containsExactly("b");
+    }
+  }
+
+  @Test
   void visitsNoKeyUnlessTheVersionChanges() {
     var callCount = new AtomicInteger();
     try (var first = createVersionedHarness(1, callCount);
@@ -329,6 +357,19 @@ class IndexTest {
 
   private static JobHarness createHarness(Consumer<Stage<Void>> declaration, Duration timeToLive) {
     return new JobHarness(createJob(declaration, timeToLive));
+  }
+
+  private static <S> JobHarness createStatusHarness(Class<S> type, S status) {
+    return createHarness(
+        stage ->
+            stage.withIndex(
+                "at", Codecs.of(type), Codecs.INT, _ -> new IndexEntry<>("A", status, 0)),
+        TIME_TO_LIVE);
+  }
+
+  private static String readFirstCursor(JobHarness harness) {
+    String page = harness.queryJson("at", "A", Map.of("limit", "1")).orElseThrow();
+    return page.replaceFirst(".*\"next_cursor\":\"([^\"]+)\".*", "$1");
   }
 
   private static Job createJob(Consumer<Stage<Void>> declaration, Duration timeToLive) {

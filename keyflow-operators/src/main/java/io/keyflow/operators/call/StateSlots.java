@@ -12,6 +12,7 @@ public final class StateSlots {
   private final String stageName;
   private final StateDescriptor[] descriptors;
   private final int[] slots;
+  private final StageSchema schema;
 
   /**
    * Matches the states by name.
@@ -20,6 +21,7 @@ public final class StateSlots {
    */
   public StateSlots(StageNode<?> stage, StageSchema schema) {
     stageName = stage.name();
+    this.schema = schema;
     descriptors = stage.states().toArray(StateDescriptor[]::new);
     slots = Stream.of(descriptors).mapToInt(descriptor -> findSlot(descriptor, schema)).toArray();
   }
@@ -32,6 +34,20 @@ public final class StateSlots {
       }
     }
     return slots[findEqualDescriptor(descriptor)];
+  }
+
+  /**
+   * Returns a name that tells the state from every dropped one of the same name, whose keys can
+   * have another stored form. It is the plain name for a first job's stage that has dropped none.
+   */
+  public String getVersionedName(StateDescriptor descriptor) {
+    long droppedCount =
+        schema.states().subList(0, getSlot(descriptor)).stream()
+            .filter(state -> state.name().equals(descriptor.name()))
+            .count();
+    return schema.generation() == 0 && droppedCount == 0
+        ? descriptor.name()
+        : descriptor.name() + "\0" + schema.generation() + "/" + droppedCount;
   }
 
   private static int findSlot(StateDescriptor descriptor, StageSchema schema) {

@@ -27,6 +27,11 @@ public final class StageIndexes {
   private ExpirySweep sweep;
   private volatile boolean isReadable;
 
+  /**
+   * The key groups that have left before the fill ended, and get none of its entries. Immutable.
+   */
+  private volatile BitSet retiredUnfilledKeyGroups = new BitSet();
+
   public StageIndexes(
       StageNode<?> stage,
       StageSchema schema,
@@ -61,6 +66,28 @@ public final class StageIndexes {
   /** Returns false while the index of a generated stage may lack keys. Any thread may call this. */
   public boolean isReadable() {
     return isReadable;
+  }
+
+  /** Like {@link #isReadable()}, for a key group that may have left in a handoff. */
+  public boolean isReadable(int keyGroup) {
+    return isReadable && !retiredUnfilledKeyGroups.get(keyGroup);
+  }
+
+  /** Keeps a key group that leaves in a handoff unreadable, if it is now. */
+  public void retireKeyGroup(int keyGroup) {
+    if (!isReadable) {
+      var retired = (BitSet) retiredUnfilledKeyGroups.clone();
+      retired.set(keyGroup);
+      retiredUnfilledKeyGroups = retired;
+    }
+  }
+
+  /** Begins an epoch of a generated stage, in which {@code keyGroups} follow the input. */
+  public void startServedEpoch(BitSet keyGroups, boolean isFilled) {
+    setReadable(isFilled);
+    var retired = (BitSet) retiredUnfilledKeyGroups.clone();
+    retired.andNot(keyGroups);
+    retiredUnfilledKeyGroups = retired;
   }
 
   /**

@@ -15,8 +15,9 @@ import java.util.zip.CRC32C;
 
 /**
  * The text of cursors. That of a list or a map is a position in 16 hexadecimal digits. That of a
- * sorted map is the range that remains to be read, with a checksum that includes the state's name
- * and the key. It refers to no memory and no worker, so it never expires.
+ * sorted map is the range that remains to be read, with a checksum that includes the state's
+ * versioned name and the key. It refers to no memory and no worker, so it lasts as long as its
+ * state.
  */
 final class PageCursors {
   private static final int POSITION_DIGITS = 16;
@@ -78,7 +79,7 @@ final class PageCursors {
 
   private static InvalidParameterException createInvalidCursorError(String cursor) {
     return new InvalidParameterException(
-        "Invalid cursor %s. Expected the next_cursor of a page of this view and key."
+        "Invalid cursor %s. Expected the next_cursor of a page of this view and key. If a deployment has changed the types of an index, start at the first page."
             .formatted(DecodeException.quoteText(cursor)));
   }
 }

@@ -8,6 +8,7 @@ import io.keyflow.api.evolution.SortKeyFormat;
 import io.keyflow.api.graph.InvalidParameterException;
 import io.keyflow.api.graph.SortedPages;
 import io.keyflow.api.state.SortedMapStateDescriptor;
+import io.keyflow.operators.call.StateSlots;
 import io.keyflow.state.store.Elements;
 import io.keyflow.state.store.KeyState;
 import io.keyflow.state.table.StoredRange;
@@ -25,13 +26,15 @@ final class SortedPageView<K, V, I> {
   private final SortedMapStateDescriptor<K, V> descriptor;
   private final Codec<I> itemCodec;
   private final int slot;
+  private final String versionedName;
   private final SortKeyFormat keyFormat;
 
-  SortedPageView(SortedPages<K, V, I> pages, Codec<I> itemCodec, int slot) {
+  SortedPageView(SortedPages<K, V, I> pages, Codec<I> itemCodec, StateSlots slots) {
     this.pages = pages;
     this.itemCodec = itemCodec;
-    this.slot = slot;
     descriptor = pages.state();
+    slot = slots.getSlot(descriptor);
+    versionedName = slots.getVersionedName(descriptor);
     keyFormat = new SortKeyFormat(descriptor.name(), descriptor.keyCodec().getSchema());
   }
 
@@ -54,7 +57,7 @@ final class SortedPageView<K, V, I> {
     StoredRange range =
         cursor.isEmpty()
             ? StoredRange.ofAllKeys(isDescending, limit)
-            : PageCursors.parseRange(cursor, limit, descriptor.name(), key);
+            : PageCursors.parseRange(cursor, limit, versionedName, key);
     if (order != null && range.isDescending() != isDescending) {
       throw new InvalidParameterException(
           "The cursor continues pages of the opposite order to order=%s. Omit one of them."
@@ -100,7 +103,7 @@ final class SortedPageView<K, V, I> {
     }
     input.setPosition(lastKeyPosition);
     byte[] lastKey = keyFormat.toStoredKey(Elements.readElement(input));
-    return PageCursors.formatRange(range.skipThrough(lastKey), descriptor.name(), state.getKey());
+    return PageCursors.formatRange(range.skipThrough(lastKey), versionedName, state.getKey());
   }
 
   private byte @Nullable [] parseBound(Map<String, String> parameters, String name) {

@@ -87,7 +87,7 @@ public final class StageViewReader implements ViewReader, StateReader {
       int keyLength,
       Map<String, String> parameters) {
     View<?> view = views.get(viewIndex);
-    if (!indexes.isReadable()) {
+    if (!indexes.isReadable(keyGroup)) {
       return Result.UNFILLED;
     }
     KeyReader.Result result;
@@ -246,6 +246,6 @@ public final class StageViewReader implements ViewReader, StateReader {
 
   private <I> SortedPageView<?, ?, I> createSortedPageView(View<I> view) {
     var pages = (SortedPages<?, ?, I>) view.function();
-    return new SortedPageView<>(pages, view.codec(), slots.getSlot(pages.state()));
+    return new SortedPageView<>(pages, view.codec(), slots);
   }
 }

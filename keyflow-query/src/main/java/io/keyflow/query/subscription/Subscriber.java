@@ -184,7 +184,13 @@ public final class Subscriber implements PushQueue {
         return subscription.recordAnswer(result);
       }
       case REDIRECTED, ISOLATED -> endSubscription(subscription);
-      case RECOVERING, OVERLOADED, PENDING -> registry.retryLater(subscription);
+      case RECOVERING, OVERLOADED, PENDING -> {
+        registry.retryLater(subscription);
+        // A client learns of a recovery from the worker's status, but not of one key's refusal.
+        if (registry.isNodeReady() && subscription.recordRefusal(System.nanoTime())) {
+          writer.writeFailure(subscription, result.getErrorMessage());
+        }
+      }
       case INVALID, FAILED -> {
         registry.retryAfterFailure(subscription);
         if (subscription.recordFailure()) {

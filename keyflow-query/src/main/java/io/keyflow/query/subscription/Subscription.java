@@ -5,6 +5,11 @@ import io.keyflow.query.execution.QueryResult;
 
 /** One subscription of a {@link Subscriber}. Confined to its event loop. */
 public final class Subscription {
+  /** A refusal that is shorter, as for the fill of a small index, is not reported. */
+  private static final long MIN_REPORTED_REFUSAL_NANOS = 2_000_000_000;
+
+  private static final long NOT_REFUSED = Long.MIN_VALUE;
+
   final Subscriber subscriber;
   final WatchedKey target;
 
@@ -13,6 +18,7 @@ public final class Subscription {
   private long pushedVersion;
   private long pushedChecksum;
   private boolean hasPushedFailure;
+  private long refusalStartNanos = NOT_REFUSED;
 
   Subscription(Subscriber subscriber, WatchedKey target, String name) {
     this.subscriber = subscriber;
@@ -47,7 +53,16 @@ public final class Subscription {
     pushedAttempt = answer.getAttempt();
     pushedVersion = answer.getVersion();
     hasPushedFailure = false;
+    refusalStartNanos = NOT_REFUSED;
     return isNew;
+  }
+
+  /** Returns whether reads have been refused for so long that the client must now learn it. */
+  boolean recordRefusal(long nowNanos) {
+    if (refusalStartNanos == NOT_REFUSED) {
+      refusalStartNanos = nowNanos;
+    }
+    return nowNanos - refusalStartNanos >= MIN_REPORTED_REFUSAL_NANOS && recordFailure();
   }
 
   /** Returns whether the client has yet to learn that the view fails. */

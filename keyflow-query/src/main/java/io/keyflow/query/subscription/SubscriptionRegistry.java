@@ -26,11 +26,11 @@ import org.jspecify.annotations.Nullable;
 /**
  * The subscriptions of one event loop. It runs no timer while there are none.
  *
- * <p>Invariant Q4: a subscription either receives the key's latest envelope or is ended. It is read
- * again after each change, in each new attempt and after each refusal. It ends when this node does
- * not answer for the key, awaits no handoff of it, and is not its owner in a current location table
- * of a running job. A change of a reference table is not reported, so a subscription whose answer
- * has looked up one is also read periodically.
+ * <p>Invariant Q4: a subscription either receives the key's latest envelope, or an error, or is
+ * ended. It is read again after each change, in each new attempt and after each refusal. It ends
+ * when this node does not answer for the key, awaits no handoff of it, and is not its owner in a
+ * current location table of a running job. A change of a reference table is not reported, so a
+ * subscription whose answer has looked up one is also read periodically.
  *
  * <p>Thread ownership: confined to the event loop.
  */
@@ -180,6 +180,10 @@ public final class SubscriptionRegistry {
     } else {
       listener.onResult(false);
     }
+  }
+
+  boolean isNodeReady() {
+    return backend.isReady();
   }
 
   void retryLater(Subscription subscription) {

@@ -53,7 +53,7 @@ public final class IndexDriver {
       indexes.startEpoch(keyGroups, restoredKeyGroups);
       updateUnfilledIndexes();
     } else if (indexes.getServedIndex() != null) {
-      indexes.setReadable(!restoredKeyGroups.getFirst().isEmpty());
+      indexes.startServedEpoch(keyGroups, !restoredKeyGroups.getFirst().isEmpty());
     }
   }
 
