@@ -28,15 +28,17 @@ import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.IntToLongFunction;
 
 /**
  * Renders checkpointed key groups as JSON from a stage's stored schema, without the job's classes.
  *
  * <pre>
- * {"stage":"s","key":"k","version":7,"updated_at":1799370000000,"states":{"name":...}}
+ * {"stage":"s","key":"k","version":7,"updated_at":1799370000000,"job_time":1799370005000,"states":{"name":...}}
  * {"stage":"s","key":"k","timer":{"domain":"EVENT_TIME","timestamp":1799370000000}}
  * {"stage":"s","key":"k","held_event":{"sequence":0,"timestamp":1799370000000,"value":...}}
  * </pre>
@@ -47,8 +49,22 @@ import java.util.function.Function;
 public final class StateExporter {
   private final StageSchema stage;
   private final StoreFactory stores;
+  private final Optional<Clocks> clocks;
 
+  /**
+   * The times of the checkpoint, on which TTL runs (K6).
+   *
+   * @param expiryBounds for each key group, the timestamp up to which its keys have expired
+   */
+  public record Clocks(long jobTimeMillis, IntToLongFunction expiryBounds) {}
+
+  /** Creates an exporter of all stored keys, including expired ones, that omits the job time. */
   public StateExporter(StageSchema stage, long hashSeed) {
+    this(stage, hashSeed, Optional.empty());
+  }
+
+  public StateExporter(StageSchema stage, long hashSeed, Optional<Clocks> clocks) {
+    this.clocks = clocks;
     this.stage = stage;
     this.stores = new StoreFactory(StateLayouts.createLayout(stage, null), hashSeed);
   }
@@ -67,10 +83,18 @@ public final class StateExporter {
       DetachedKeyGroup keyGroup,
       Function<SegmentUsage, byte[]> segmentReader,
       Consumer<byte[]> consumer) {
+    long expiryBound =
+        clocks
+            .map(times -> times.expiryBounds().applyAsLong(keyGroup.getKeyGroup()))
+            .orElse(Long.MIN_VALUE);
     stores.visitContents(
         keyGroup,
         segmentReader,
-        key -> consumer.accept(renderKey(key)),
+        key -> {
+          if (expiryBound == Long.MIN_VALUE || key.timestamp() > expiryBound) {
+            consumer.accept(renderKey(key));
+          }
+        },
         timer -> consumer.accept(renderTimer(timer)),
         held -> {
           if (held.namespace() == HeldIndex.EVENT_NAMESPACE) {
@@ -103,6 +127,10 @@ public final class StateExporter {
     json.writeLong(key.version());
     json.writeName("updated_at");
     json.writeLong(key.timestamp());
+    if (clocks.isPresent()) {
+      json.writeName("job_time");
+      json.writeLong(clocks.get().jobTimeMillis());
+    }
     json.writeName("states");
     json.beginObject();
     for (int slot = 0; slot < stage.states().size(); slot++) {
@@ -200,6 +228,6 @@ public final class StateExporter {
   }
 
   private static void renderElement(Schema schema, ByteReader elements, JsonWriter json) {
-    StoredValues.renderJson(schema, new ByteReader(Elements.readElement(elements)), json);
+    StoredValues.renderExactJson(schema, new ByteReader(Elements.readElement(elements)), json);
   }
 }

@@ -18,8 +18,8 @@ import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Converts the JSON of {@link StoredValues#renderJson} back to the binary form. Unlike a source's
- * decoder it refuses unknown fields, whose contents would be lost.
+ * Converts the JSON of {@link StoredValues#renderExactJson} back to the binary form. Unlike a
+ * source's decoder it refuses unknown fields, whose contents would be lost.
  */
 final class StoredJsonParser {
   private static final Codec<Object> ANY_VALUE = Codecs.of(Object.class);
@@ -34,13 +34,7 @@ final class StoredJsonParser {
         parseFields(schema, input, output);
       }
       case UNION -> parseUnion(schema, input, output);
-      case OPTIONAL -> {
-        boolean isPresent = !input.tryReadNull();
-        output.writeBoolean(isPresent);
-        if (isPresent) {
-          parseValue(schema.children().getFirst(), input, output);
-        }
-      }
+      case OPTIONAL -> parseOptional(schema, input, output);
       case LIST -> parseList(schema.children().getFirst(), input, output);
       case MAP -> parseMap(schema, input, output);
       case JSON -> encodeAnyValue(readAnyValue(input), output);
@@ -48,6 +42,39 @@ final class StoredJsonParser {
       case INT -> parseScalar(Codecs.INT, input, output);
       default -> parseScalar(StoredValues.getScalarCodec(schema.kind()), input, output);
     }
+  }
+
+  private static void parseOptional(Schema schema, JsonReader input, ByteWriter output) {
+    if (input.tryReadNull()) {
+      output.writeBoolean(false);
+      return;
+    }
+    int levelCount = NullMarkers.countLevels(schema);
+    String text = levelCount > 1 && input.isAtString() ? input.readString() : null;
+    int markedCount = text == null ? 0 : NullMarkers.parseMarker(text);
+    if (markedCount >= levelCount) {
+      throw new DecodeException(
+          "The type has %d optional levels, found %s"
+              .formatted(levelCount, NullMarkers.formatMarker(markedCount)));
+    }
+    for (int level = 0; level < (markedCount > 0 ? markedCount : levelCount); level++) {
+      output.writeBoolean(true);
+    }
+    Schema content = NullMarkers.removeLevels(schema);
+    if (markedCount > 0) {
+      output.writeBoolean(false);
+    } else if (text == null) {
+      parseValue(content, input, output);
+    } else {
+      parseAgain(content, NullMarkers.unescapeText(text), output);
+    }
+  }
+
+  /** Parses a {@code value} that had to be read before its type was known. */
+  private static void parseAgain(Schema schema, Object value, ByteWriter output) {
+    var text = new ByteWriter();
+    ANY_VALUE.writeJson(value, new JsonWriter(text));
+    new JsonReader().readDocument(text.toByteArray(), input -> parseValue(schema, input, output));
   }
 
   /** Parses the remaining members of an object, in any order. */
@@ -128,11 +155,7 @@ final class StoredJsonParser {
     if (variantIndex < 0) {
       throw new DecodeException("Required field '%s' is missing".formatted(discriminator));
     }
-    Schema variant = schema.children().get(variantIndex);
-    var text = new ByteWriter();
-    ANY_VALUE.writeJson(earlierFields, new JsonWriter(text));
-    new JsonReader()
-        .readDocument(text.toByteArray(), fields -> parseValue(variant, fields, output));
+    parseAgain(schema.children().get(variantIndex), earlierFields, output);
   }
 
   private static void parseList(Schema element, JsonReader input, ByteWriter output) {

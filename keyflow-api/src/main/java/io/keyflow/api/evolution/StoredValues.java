@@ -23,16 +23,27 @@ public final class StoredValues {
    * bytes becomes one Base64 string of all remaining input.
    */
   public static void renderJson(Schema schema, ByteReader input, JsonWriter output) {
+    renderRoot(schema, input, output, /* isExact= */ false);
+  }
+
+  /** Like {@link #renderJson}, but distinguishes the empty values of nested optional types. */
+  public static void renderExactJson(Schema schema, ByteReader input, JsonWriter output) {
+    renderRoot(schema, input, output, /* isExact= */ true);
+  }
+
+  private static void renderRoot(
+      Schema schema, ByteReader input, JsonWriter output, boolean isExact) {
     if (containsOpaqueType(schema)) {
       output.writeString(Base64.getEncoder().encodeToString(input.readBytes(input.getRemaining())));
     } else {
-      renderValue(schema, input, output);
+      renderValue(schema, input, output, isExact);
     }
   }
 
   /**
    * Appends the binary form of the next value of {@code input}, which is JSON as {@link
-   * #renderJson} writes it. Only the type's codec can tell whether the result is a valid value.
+   * #renderExactJson} writes it. Only the type's codec can tell whether the result is a valid
+   * value.
    *
    * @throws DecodeException if the JSON does not fit {@code schema}, or has an unknown field
    */
@@ -64,20 +75,23 @@ public final class StoredValues {
         || schema.children().stream().anyMatch(StoredValues::containsOpaqueType);
   }
 
-  private static void renderValue(Schema schema, ByteReader input, JsonWriter output) {
+  private static void renderValue(
+      Schema schema, ByteReader input, JsonWriter output, boolean isExact) {
     switch (schema.kind()) {
       case ENUM -> output.writeString(schema.names().get(input.readVarInt()));
-      case RECORD -> renderRecord(schema, input, output);
+      case RECORD -> renderRecord(schema, input, output, isExact);
       case UNION -> {
         int index = input.readVarInt();
         output.writeObjectWithField(
             schema.names().getLast(),
             schema.names().get(index),
-            () -> renderValue(schema.children().get(index), input, output));
+            () -> renderValue(schema.children().get(index), input, output, isExact));
       }
       case OPTIONAL -> {
-        if (input.readBoolean()) {
-          renderValue(schema.children().getFirst(), input, output);
+        if (isExact && NullMarkers.countLevels(schema) > 1) {
+          renderNestedOptional(schema, input, output);
+        } else if (input.readBoolean()) {
+          renderValue(schema.children().getFirst(), input, output, isExact);
         } else {
           output.writeNull();
         }
@@ -86,7 +100,7 @@ public final class StoredValues {
         output.beginArray();
         for (int remainingCount = input.readVarInt(); remainingCount > 0; remainingCount--) {
           output.beginElement();
-          renderValue(schema.children().getFirst(), input, output);
+          renderValue(schema.children().getFirst(), input, output, isExact);
         }
         output.endArray();
       }
@@ -98,7 +112,7 @@ public final class StoredValues {
               key.kind() == Schema.Kind.ENUM
                   ? key.names().get(input.readVarInt())
                   : String.valueOf(getScalarCodec(key.kind()).decode(input)));
-          renderValue(schema.children().getLast(), input, output);
+          renderValue(schema.children().getLast(), input, output, isExact);
         }
         output.endObject();
       }
@@ -106,14 +120,35 @@ public final class StoredValues {
     }
   }
 
-  private static void renderRecord(Schema schema, ByteReader input, JsonWriter output) {
+  private static void renderNestedOptional(Schema schema, ByteReader input, JsonWriter output) {
+    int levelCount = NullMarkers.countLevels(schema);
+    int presentCount = 0;
+    while (presentCount < levelCount && input.readBoolean()) {
+      presentCount++;
+    }
+    Schema content = NullMarkers.removeLevels(schema);
+    if (presentCount == 0) {
+      output.writeNull();
+    } else if (presentCount < levelCount) {
+      output.writeString(NullMarkers.formatMarker(presentCount));
+    } else if (content.kind() == Schema.Kind.STRING || content.kind() == Schema.Kind.JSON) {
+      Object value = getScalarCodec(content.kind()).decode(input);
+      Codecs.of(Object.class)
+          .writeJson(value instanceof String text ? NullMarkers.escapeText(text) : value, output);
+    } else {
+      renderValue(content, input, output, /* isExact= */ true);
+    }
+  }
+
+  private static void renderRecord(
+      Schema schema, ByteReader input, JsonWriter output, boolean isExact) {
     output.beginObject();
     for (int index = 0; index < schema.names().size(); index++) {
       Schema field = schema.children().get(index);
       boolean isOptional = field.kind() == Schema.Kind.OPTIONAL;
       if (!isOptional || input.readBoolean()) {
         output.writeName(schema.names().get(index));
-        renderValue(isOptional ? field.children().getFirst() : field, input, output);
+        renderValue(isOptional ? field.children().getFirst() : field, input, output, isExact);
       }
     }
     output.endObject();

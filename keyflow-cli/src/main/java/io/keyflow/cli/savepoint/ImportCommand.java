@@ -1,8 +1,10 @@
 package io.keyflow.cli.savepoint;
 
 import io.keyflow.api.connector.CheckpointStore;
+import io.keyflow.api.graph.IndexNode;
 import io.keyflow.api.graph.JobGraph;
 import io.keyflow.api.graph.SourceNode;
+import io.keyflow.api.graph.StageNode;
 import io.keyflow.checkpoint.SegmentSets;
 import io.keyflow.cli.CommandException;
 import io.keyflow.cli.Installation;
@@ -13,7 +15,10 @@ import io.keyflow.cli.local.NodeRole;
 import io.keyflow.connectors.Connectors;
 import io.keyflow.coordinator.restore.SplitOffset;
 import io.keyflow.coordinator.savepoint.SavepointTarget;
+import io.keyflow.coordinator.source.InputBounds;
 import io.keyflow.protocol.manifest.Manifest;
+import io.keyflow.protocol.manifest.SplitPosition;
+import io.keyflow.protocol.manifest.StageWatermark;
 import io.keyflow.routing.KeyGroupRange;
 import io.keyflow.routing.KeyGroups;
 import io.keyflow.runtime.Failures;
@@ -34,6 +39,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
 import java.util.function.Function;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -114,15 +120,18 @@ public final class ImportCommand implements Runnable {
         location -> Connectors.createCheckpointStore(location, config.s3());
     try (LoadedJob job = LoadedJob.load(config.job(), Installation.getExamplesJar());
         CheckpointStore target = openTarget(storeFactory)) {
-      List<SplitOffset> positions =
-          positionsFile.map(PositionsFile::readPositions).orElse(List.of());
-      checkPositions(job.graph(), positions);
+      ImportedInput input =
+          positionsFile.map(PositionsFile::readInput).orElse(ImportedInput.fromOffsets(List.of()));
+      checkPositions(job.graph(), input);
+      checkWatermarks(job.graph(), input);
+      input.rejectedRecords().ifPresent(link -> link.verifyRecords(storeFactory));
       new SavepointTarget(target, storeFactory).checkTarget(target, uri);
       System.out.println(
           Progress.runWithProgress(
               "Importing",
               () ->
-                  job.callInContext(() -> importState(job.graph(), target, positions, hotBytes))));
+                  job.callInContext(
+                      () -> importState(job.graph(), target, storeFactory, input, hotBytes))));
     } catch (IOException e) {
       throw createFailure(e);
     }
@@ -130,7 +139,11 @@ public final class ImportCommand implements Runnable {
 
   /** Returns the summary. */
   private String importState(
-      JobGraph graph, CheckpointStore target, List<SplitOffset> positions, long hotBytes) {
+      JobGraph graph,
+      CheckpointStore target,
+      Function<String, CheckpointStore> storeFactory,
+      ImportedInput input,
+      long hotBytes) {
     int threadCount = Runtime.getRuntime().availableProcessors();
     int chunkBytes =
         Integer.highestOneBit(
@@ -147,39 +160,50 @@ public final class ImportCommand implements Runnable {
               spill.getRecordBytes() <= hotBytes ? Long.MAX_VALUE : hotBytes,
               threadCount);
       var savepoint = new SavepointImport(graph, target, options);
-      return describeResult(
-          counts, savepoint.commit(List.of(writeState(savepoint, files)), positions));
+      Manifest part;
+      Manifest rejectedRecords = Manifest.getDefaultInstance();
+      try {
+        part = savepoint.writePart(KeyGroupRange.ALL, files);
+        if (input.rejectedRecords().isPresent()) {
+          rejectedRecords =
+              input
+                  .rejectedRecords()
+                  .get()
+                  .copyRecords(storeFactory, target, savepoint.getRejectedRecordsName());
+        }
+      } catch (IOException | RuntimeException failure) {
+        deleteParts(savepoint, failure);
+        throw failure;
+      }
+      Manifest manifest =
+          savepoint.commit(List.of(part), input, rejectedRecords, files.getJobTimeMillis());
+      return describeResult(counts, files.getExpiredCount(), manifest)
+          + describeMissingEnds(graph, input);
     } catch (IOException e) {
       throw createFailure(e);
     }
   }
 
-  private static Manifest writeState(SavepointImport savepoint, StateFiles files)
-      throws IOException {
+  private static void deleteParts(SavepointImport savepoint, Exception failure) {
     try {
-      return savepoint.writePart(KeyGroupRange.ALL, files);
-    } catch (IOException | RuntimeException failure) {
-      try {
-        savepoint.deleteParts();
-      } catch (IOException deletionFailure) {
-        failure.addSuppressed(deletionFailure);
-      }
-      throw failure;
+      savepoint.deleteParts();
+    } catch (IOException deletionFailure) {
+      failure.addSuppressed(deletionFailure);
     }
   }
 
   /** Without its positions, a source would apply again the records that the state reflects. */
-  private void checkPositions(JobGraph graph, List<SplitOffset> positions) {
+  private void checkPositions(JobGraph graph, ImportedInput input) {
     List<String> sources = graph.sources().stream().map(SourceNode::name).toList();
     Set<List<String>> partitions = new HashSet<>();
-    for (SplitOffset position : positions) {
+    for (SplitOffset position : input.offsets()) {
       if (!partitions.add(List.of(position.source(), position.partition()))) {
         throw new ConfigException(
             "--positions lists partition %s of source %s twice"
                 .formatted(position.partition(), position.source()));
       }
     }
-    List<String> positioned = positions.stream().map(SplitOffset::source).distinct().toList();
+    List<String> positioned = input.offsets().stream().map(SplitOffset::source).distinct().toList();
     for (String name : Stream.concat(positioned.stream(), unreadSources.stream()).toList()) {
       if (!sources.contains(name)) {
         throw new ConfigException(
@@ -187,12 +211,42 @@ public final class ImportCommand implements Runnable {
       }
     }
     for (String name : sources) {
-      if (positioned.contains(name) == unreadSources.contains(name)) {
+      if (input.hasPositions(name) == unreadSources.contains(name)) {
         throw new ConfigException(
             "Source '%s' needs either its partitions in --positions FILE or, if the state reflects none of its records, --unread-source %s"
                 .formatted(name, name));
       }
     }
+  }
+
+  /** A renamed stage without its watermark would open its closed windows again. */
+  private static void checkWatermarks(JobGraph graph, ImportedInput input) {
+    List<String> exportedNames =
+        input.stored().getWatermarksList().stream().map(StageWatermark::getStage).toList();
+    List<String> names =
+        graph.stages().stream()
+            .map(StageNode::name)
+            .filter(name -> !IndexNode.isGeneratedName(name))
+            .toList();
+    if (!names.containsAll(exportedNames) && !exportedNames.containsAll(names)) {
+      throw new ConfigException(
+          "--positions has watermarks for the stages %s, but the job has %s. Rename or remove the others in each line"
+              .formatted(exportedNames, names));
+    }
+  }
+
+  private static String describeMissingEnds(JobGraph graph, ImportedInput input) {
+    return graph.sources().stream()
+        .filter(SourceNode::isBounded)
+        .map(SourceNode::name)
+        .filter(
+            name ->
+                InputBounds.selectPositions(name, input.stored()).stream()
+                    .noneMatch(SplitPosition::hasEndOffset))
+        .map(
+            "\nSource %s is bounded and --positions has no ends for it, so it reads up to its ends at the restore."
+                ::formatted)
+        .collect(Collectors.joining());
   }
 
   private long parseHotBytes() {
@@ -231,7 +285,7 @@ public final class ImportCommand implements Runnable {
     }
   }
 
-  private String describeResult(StateFiles.Counts counts, Manifest manifest) {
+  private String describeResult(StateFiles.Counts counts, long expiredCount, Manifest manifest) {
     String summary =
         "Wrote %d keys and %d timers to %s. They take %d bytes of memory, and %d bytes in %d segments."
             .formatted(
@@ -241,11 +295,11 @@ public final class ImportCommand implements Runnable {
                 manifest.getStateBytes(),
                 SegmentSets.sumSizeBytes(manifest.getSegments()),
                 manifest.getSegments().getNoncesCount());
-    return counts.expiredCount() == 0
+    return expiredCount == 0
         ? summary
         : summary
             + "\nThe updated_at of %d keys is older than their stage's TTL, so they expire after the restore."
-                .formatted(counts.expiredCount());
+                .formatted(expiredCount);
   }
 
   private CommandException createFailure(IOException failure) {

@@ -15,6 +15,7 @@ import io.keyflow.cli.Progress;
 import io.keyflow.cli.SetOption;
 import io.keyflow.cli.TerminalText;
 import io.keyflow.connectors.Connectors;
+import io.keyflow.coordinator.restore.SplitOffset;
 import io.keyflow.protocol.manifest.Manifest;
 import io.keyflow.runtime.Failures;
 import io.keyflow.runtime.SafeText;
@@ -100,7 +101,8 @@ public final class InspectCommand implements Runnable {
                   ? Savepoints.MANIFEST_NAME
                   : manifests.findManifestName(checkpointId.orElse(null)));
       if (printsPositions) {
-        PositionsFile.writePositions(manifest, new FileOutputStream(FileDescriptor.out));
+        PositionsFile.writePositions(
+            manifest, RemoteOperation.resolveUri(uri), new FileOutputStream(FileDescriptor.out));
         return;
       }
       long storedBytes =
@@ -185,16 +187,9 @@ public final class InspectCommand implements Runnable {
   private String describeCheckpoint(Manifest manifest, long storedBytes) {
     List<List<String>> rows = new ArrayList<>();
     rows.add(List.of("SOURCE", "SPLIT", "NEXT OFFSET"));
-    for (var split : manifest.getInput().getSplitsList()) {
-      rows.add(
-          List.of(
-              split.getId().getSource(),
-              split.getId().getSplit(),
-              Long.toString(split.getNextOffset())));
-    }
-    for (var offset : manifest.getImportedOffsetsList()) {
-      rows.add(
-          List.of(offset.getSource(), offset.getPartition(), Long.toString(offset.getOffset())));
+    for (PositionLine line : PositionsFile.listLines(manifest, uri)) {
+      SplitOffset offset = line.offset();
+      rows.add(List.of(offset.source(), offset.partition(), Long.toString(offset.offset())));
     }
     return """
         Checkpoint %d of cluster %s is valid%s.

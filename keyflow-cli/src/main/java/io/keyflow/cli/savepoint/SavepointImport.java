@@ -13,13 +13,16 @@ import io.keyflow.checkpoint.ParallelCalls;
 import io.keyflow.checkpoint.Savepoints;
 import io.keyflow.checkpoint.SegmentDirectory;
 import io.keyflow.checkpoint.SegmentSets;
+import io.keyflow.coordinator.restore.DroppedSplits;
 import io.keyflow.coordinator.restore.SplitOffset;
 import io.keyflow.operators.KeyGroupBuilder;
 import io.keyflow.operators.KeyedOperatorFactory;
 import io.keyflow.protocol.level.FeatureLevels;
-import io.keyflow.protocol.manifest.CheckpointObject;
+import io.keyflow.protocol.manifest.InputPosition;
 import io.keyflow.protocol.manifest.JobDescriptor;
 import io.keyflow.protocol.manifest.Manifest;
+import io.keyflow.protocol.manifest.SnapshotTimes;
+import io.keyflow.protocol.manifest.StageWatermark;
 import io.keyflow.routing.KeyGroupRange;
 import io.keyflow.routing.KeyGroups;
 import io.keyflow.state.SnapshotBlock;
@@ -85,7 +88,7 @@ public final class SavepointImport {
     this.options = options;
     header =
         Manifest.newBuilder()
-            .setFormatVersion(FeatureLevels.getHighestLevel().manifestFormat())
+            .setFormatVersion(FeatureLevels.getLowestLevel().manifestFormat())
             .setClusterId(options.importId())
             .setCheckpointId(CHECKPOINT_ID)
             .build();
@@ -126,28 +129,59 @@ public final class SavepointImport {
    *     verifies them. A source without any starts where it would in a new job
    */
   public Manifest commit(List<Manifest> parts, List<SplitOffset> positions) throws IOException {
+    return commit(
+        parts,
+        ImportedInput.fromOffsets(positions),
+        Manifest.getDefaultInstance(),
+        System.currentTimeMillis());
+  }
+
+  /**
+   * Like the other form, for exported state.
+   *
+   * @param rejectedRecords has the fields of the rejected records that the state lacks. Without
+   *     them, a restore keeps a cluster's own records replayable
+   * @param jobTimeMillis the time from which the keys' TTL continues (K6)
+   */
+  Manifest commit(
+      List<Manifest> parts, ImportedInput input, Manifest rejectedRecords, long jobTimeMillis)
+      throws IOException {
     Manifest manifest =
         mergeParts(parts)
             .mergeFrom(header)
+            .mergeFrom(rejectedRecords)
             .setTriggerTimeMillis(System.currentTimeMillis())
             .setJob(
                 JobDescriptor.newBuilder()
                     .setName(
                         String.join(", ", graph.stages().stream().map(StageNode::name).toList()))
                     .setFingerprint("import")
-                    .addAllSources(graph.sources().stream().map(SourceNode::name).sorted().toList())
+                    .addAllSources(listReadSources(input))
                     .setSchema(ByteString.copyFrom(JobSchema.of(graph).toBytes())))
-            .addAllImportedOffsets(positions.stream().map(SplitOffset::toMessage).toList())
-            .setRejectedRecords(CheckpointObject.getDefaultInstance())
+            .addAllImportedOffsets(input.offsets().stream().map(SplitOffset::toMessage).toList())
+            .setInput(
+                input.stored().toBuilder()
+                    .clearWatermarks()
+                    .addAllWatermarks(
+                        graph.stages().stream()
+                            .map(stage -> createClocks(stage.name(), input.stored(), jobTimeMillis))
+                            .toList()))
             .build();
     new ManifestStore(target).writeManifest(Savepoints.MANIFEST_NAME, manifest);
     return manifest;
   }
 
+  String getRejectedRecordsName() {
+    return options.importId() + "-rejected.data";
+  }
+
   /** Deletes what all processes of an uncommitted import have written. */
   public void deleteParts() throws IOException {
     for (String prefix :
-        List.of(options.importId() + "-", SegmentDirectory.of(header).getPrefix())) {
+        List.of(
+            options.importId() + "-",
+            DroppedSplits.SAVEPOINT_PREFIX,
+            SegmentDirectory.of(header).getPrefix())) {
       List<CheckpointStore.ObjectInfo> objects = target.listAllObjects(prefix);
       ParallelCalls.runCalls(
           createExecutor(),
@@ -155,6 +189,29 @@ public final class SavepointImport {
           objects.size(),
           index -> target.deleteObject(objects.get(index).name()));
     }
+  }
+
+  /** A restore gives its starting offsets to a source that the savepoint's job lacks. */
+  private List<String> listReadSources(ImportedInput input) {
+    return graph.sources().stream()
+        .map(SourceNode::name)
+        .filter(input::hasPositions)
+        .sorted()
+        .toList();
+  }
+
+  /** No task has fired the imported timers yet, so some can be due. */
+  private static StageWatermark createClocks(
+      String stageName, InputPosition stored, long jobTimeMillis) {
+    return stored.getWatermarksList().stream()
+        .filter(stage -> stage.getStage().equals(stageName))
+        .findFirst()
+        .map(StageWatermark::toBuilder)
+        .orElse(StageWatermark.newBuilder().setStage(stageName).setEventTimeMillis(Long.MIN_VALUE))
+        .setSourceTimeMillis(Long.MIN_VALUE)
+        .setJobTimeMillis(jobTimeMillis)
+        .setSnapshotTimes(SnapshotTimes.newBuilder().setHasDelayedCalls(true))
+        .build();
   }
 
   /** Its threads inherit the caller's context class loader, which the job's codecs may need. */

@@ -30,6 +30,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.atomic.LongAccumulator;
 import java.util.concurrent.atomic.LongAdder;
 
 /**
@@ -45,8 +46,8 @@ final class StateFiles implements SavepointImport.KeyGroupSource {
   /** A transaction buffers each map entry on the heap. */
   private static final int MAX_ELEMENTS_PER_COMMIT = 10_000;
 
-  /** The number of lines of each kind. {@code expiredCount} is a part of {@code keyCount}. */
-  record Counts(long keyCount, long timerCount, long expiredCount) {}
+  /** The number of lines of each kind. */
+  record Counts(long keyCount, long timerCount) {}
 
   @SuppressWarnings("ArrayRecordComponent")
   private record Line(StateLine.Origin origin, byte[] text) {}
@@ -61,6 +62,11 @@ final class StateFiles implements SavepointImport.KeyGroupSource {
   private final LongAdder keyCount = new LongAdder();
   private final LongAdder timerCount = new LongAdder();
   private final LongAdder expiredCount = new LongAdder();
+  private final LongAccumulator maxJobMillis =
+      new LongAccumulator(Math::max, StateLine.NO_JOB_TIME);
+
+  /** The greatest timestamp of the keys whose lines have no job time. */
+  private final LongAccumulator maxUpdateMillis = new LongAccumulator(Math::max, Long.MIN_VALUE);
 
   /** The file name {@code -} is standard input. */
   StateFiles(
@@ -92,7 +98,18 @@ final class StateFiles implements SavepointImport.KeyGroupSource {
         throw createLineFailure(problem.getKey(), problem.getValue());
       }
     }
-    return new Counts(keyCount.sum(), timerCount.sum(), expiredCount.sum());
+    return new Counts(keyCount.sum(), timerCount.sum());
+  }
+
+  /** Returns the job time at which the savepoint continues (K6), once the files are read. */
+  long getJobTimeMillis() {
+    long jobMillis = maxJobMillis.get();
+    return jobMillis == StateLine.NO_JOB_TIME ? getDefaultJobMillis() : jobMillis;
+  }
+
+  /** Returns the number of written keys whose TTL has passed at that time. */
+  long getExpiredCount() {
+    return expiredCount.sum();
   }
 
   @Override
@@ -171,16 +188,37 @@ final class StateFiles implements SavepointImport.KeyGroupSource {
   }
 
   private void countLine(StateLine line) {
-    Duration timeToLive = stages.get(line.stageIndex()).timeToLive();
     if (line.timerDomain() != null) {
       timerCount.increment();
     } else if (line.elements().length > 0) {
       keyCount.increment();
-      if (timeToLive != null
-          && Duration.ofMillis(nowMillis - line.timestamp()).compareTo(timeToLive) >= 0) {
-        expiredCount.increment();
+      if (line.jobTimeMillis() == StateLine.NO_JOB_TIME) {
+        maxUpdateMillis.accumulate(line.timestamp());
+      } else {
+        maxJobMillis.accumulate(line.jobTimeMillis());
       }
     }
+  }
+
+  /**
+   * Returns the job time of the lines without one. An export of release 0.3.0 has none, and its
+   * timestamps trail the wall clock by an unknown time, so only the latest change is known to have
+   * been reached.
+   */
+  private long getDefaultJobMillis() {
+    long updateMillis = maxUpdateMillis.get();
+    return updateMillis < StateLineParser.MIN_UPDATE_MILLIS
+        ? nowMillis
+        : Math.min(updateMillis, nowMillis);
+  }
+
+  /** Returns the timestamp at which the key has the same age in the savepoint as in its line. */
+  private long convertTimestamp(StateLine line) {
+    long lineJobMillis =
+        line.jobTimeMillis() == StateLine.NO_JOB_TIME
+            ? getDefaultJobMillis()
+            : line.jobTimeMillis();
+    return line.timestamp() + (getJobTimeMillis() - lineJobMillis);
   }
 
   private void checkUniqueKey(StateLine line, Map<StageKey, StateLine.Origin> originsByKey) {
@@ -204,6 +242,13 @@ final class StateFiles implements SavepointImport.KeyGroupSource {
     if (line.timerDomain() != null) {
       key.registerTimer(line.timerDomain(), line.timestamp());
     }
+    long timestamp = convertTimestamp(line);
+    Duration timeToLive = stages.get(line.stageIndex()).timeToLive();
+    if (line.elements().length > 0
+        && timeToLive != null
+        && Duration.ofMillis(getJobTimeMillis() - timestamp).compareTo(timeToLive) >= 0) {
+      expiredCount.increment();
+    }
     var elements = new ByteReader(line.elements());
     for (int count = 1; elements.hasRemaining(); count++) {
       StateDescriptor state = stages.get(line.stageIndex()).states().get(elements.readVarInt());
@@ -215,11 +260,11 @@ final class StateFiles implements SavepointImport.KeyGroupSource {
             state, elements.readBytes(length), elements.readBytes(elements.readVarInt()));
       }
       if (count % MAX_ELEMENTS_PER_COMMIT == 0) {
-        key.commit(line.version(), line.timestamp());
+        key.commit(line.version(), timestamp);
         key = builder.continueKey(line.key());
       }
     }
-    key.commit(line.version(), line.timestamp());
+    key.commit(line.version(), timestamp);
   }
 
   private ConfigException createLineFailure(StateLine.Origin origin, String problem) {

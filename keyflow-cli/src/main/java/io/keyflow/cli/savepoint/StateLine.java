@@ -10,6 +10,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param timerDomain null unless the line is a timer
  * @param timestamp that of the timer, or of the key's last change
+ * @param jobTimeMillis that of the exported savepoint, or {@link #NO_JOB_TIME}
  * @param elements for each value, list element and map entry: the index of its state in the stage,
  *     then the length and the bytes of any map key, and of the value
  */
@@ -21,7 +22,9 @@ record StateLine(
     @Nullable TimeDomain timerDomain,
     long version,
     long timestamp,
+    long jobTimeMillis,
     byte[] elements) {
+  static final long NO_JOB_TIME = Long.MIN_VALUE;
 
   /** Where a line is in the input. */
   record Origin(int fileIndex, long lineNumber) implements Comparable<Origin> {
@@ -41,6 +44,7 @@ record StateLine(
         input.readBoolean() ? TimeDomain.valueOf(input.readString()) : null,
         input.readVarLong(),
         input.readLong(),
+        input.readLong(),
         input.readBytes(input.readVarInt()));
   }
 
@@ -56,6 +60,7 @@ record StateLine(
     }
     output.writeVarLong(version);
     output.writeLong(timestamp);
+    output.writeLong(jobTimeMillis);
     output.writeVarInt(elements.length);
     output.writeBytes(elements);
   }

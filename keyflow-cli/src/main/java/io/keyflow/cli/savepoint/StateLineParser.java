@@ -9,6 +9,7 @@ import io.keyflow.api.codec.Codec;
 import io.keyflow.api.codec.DecodeException;
 import io.keyflow.api.codec.JsonReader;
 import io.keyflow.api.codec.Schema;
+import io.keyflow.api.evolution.SortKeyFormat;
 import io.keyflow.api.evolution.StoredValues;
 import io.keyflow.api.graph.IndexNode;
 import io.keyflow.api.graph.StageNode;
@@ -22,10 +23,12 @@ import io.keyflow.routing.KeyGroups;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.HashSet;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.IntConsumer;
+import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -35,7 +38,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class StateLineParser {
   /** In 1973. A smaller timestamp is in seconds, and a TTL would remove its key at once. */
-  private static final long MIN_UPDATE_MILLIS = 100_000_000_000L;
+  static final long MIN_UPDATE_MILLIS = 100_000_000_000L;
 
   /** A later timestamp is a mistake, such as microseconds, and its key would not expire. */
   private static final Duration MAX_UPDATE_LEAD = Duration.ofDays(30);
@@ -44,7 +47,7 @@ final class StateLineParser {
   private static final long MAX_VERSION = 1L << 53;
 
   private static final List<String> LINE_FIELDS =
-      List.of("stage", "key", "version", "updated_at", "states", "timer");
+      List.of("stage", "key", "version", "updated_at", "job_time", "states", "timer");
 
   private final List<StageNode<?>> stages;
   private final List<String> stageNames;
@@ -52,6 +55,8 @@ final class StateLineParser {
   private final JsonReader reader = new JsonReader();
   private final ByteWriter elements = new ByteWriter();
   private final ByteWriter scratch = new ByteWriter();
+  private final IdentityHashMap<StateDescriptor, SortKeyFormat> sortKeyFormats =
+      new IdentityHashMap<>();
 
   /** {@code nowMillis} is the time of the last change of a key whose line has none. */
   StateLineParser(List<StageNode<?>> stages, long nowMillis) {
@@ -90,6 +95,7 @@ final class StateLineParser {
             line.timerDomain,
             line.version,
             line.timestamp,
+            line.jobTimeMillis,
             elements.toByteArray()));
   }
 
@@ -157,9 +163,13 @@ final class StateLineParser {
                 addElement(stateIndex, list.elementCodec(), input);
               });
       case MapStateDescriptor<?, ?> map ->
-          parseMap(stateIndex, map.keyCodec(), map.valueCodec(), input);
-      case SortedMapStateDescriptor<?, ?> map ->
-          parseMap(stateIndex, map.keyCodec(), map.valueCodec(), input);
+          parseMap(stateIndex, map.keyCodec(), map.valueCodec(), key -> key, input);
+      case SortedMapStateDescriptor<?, ?> map -> {
+        SortKeyFormat format =
+            sortKeyFormats.computeIfAbsent(
+                map, _ -> new SortKeyFormat(map.name(), map.keyCodec().getSchema()));
+        parseMap(stateIndex, map.keyCodec(), map.valueCodec(), format::toStoredKey, input);
+      }
     }
   }
 
@@ -170,7 +180,13 @@ final class StateLineParser {
     elements.writeBytes(scratch.getArray(), 0, scratch.getPosition());
   }
 
-  private void parseMap(int stateIndex, Codec<?> keyCodec, Codec<?> valueCodec, JsonReader input) {
+  /** {@code toStoredKey} can give different keys, such as 1.5 and 1.50, the same form. */
+  private void parseMap(
+      int stateIndex,
+      Codec<?> keyCodec,
+      Codec<?> valueCodec,
+      UnaryOperator<byte[]> toStoredKey,
+      JsonReader input) {
     List<String> fieldNames = List.of("key", "value");
     Set<ByteBuffer> mapKeys = new HashSet<>();
     parseArray(
@@ -187,7 +203,7 @@ final class StateLineParser {
                     entry[fieldNames.indexOf(name)] = scratch.toByteArray();
                   });
           checkPresent(names, fieldNames);
-          if (!mapKeys.add(ByteBuffer.wrap(entry[0]))) {
+          if (!mapKeys.add(ByteBuffer.wrap(toStoredKey.apply(entry[0])))) {
             throw new DecodeException("An earlier entry has the same key");
           }
           elements.writeVarInt(stateIndex);
@@ -276,9 +292,11 @@ final class StateLineParser {
     @Nullable TimeDomain timerDomain;
     long version = 1;
     long timestamp = nowMillis;
+    long jobTimeMillis = StateLine.NO_JOB_TIME;
     boolean areStatesSkipped;
     private boolean hasStates;
     private boolean hasKeyMetadata;
+    private boolean hasUpdateTime;
 
     void parseField(String name, JsonReader input) {
       switch (name) {
@@ -290,7 +308,12 @@ final class StateLineParser {
         }
         case "updated_at" -> {
           hasKeyMetadata = true;
+          hasUpdateTime = true;
           timestamp = input.readLong();
+        }
+        case "job_time" -> {
+          hasKeyMetadata = true;
+          jobTimeMillis = input.readLong();
         }
         case "states" -> {
           hasStates = true;
@@ -312,19 +335,28 @@ final class StateLineParser {
     void checkFields(StageNode<?> stageNode) {
       if (hasStates == (timerDomain != null) || (hasKeyMetadata && !hasStates)) {
         throw new DecodeException(
-            "Expected either 'states', with an optional 'version' and 'updated_at', or 'timer'");
+            "Expected either 'states', with an optional 'version', 'updated_at' and 'job_time', or 'timer'");
       }
       if (version < 1 || version > MAX_VERSION) {
         throw new DecodeException(
             "version is %d, expected 1 to %d".formatted(version, MAX_VERSION));
       }
-      if (hasStates
-          && stageNode.timeToLive() != null
-          && (timestamp < MIN_UPDATE_MILLIS
-              || timestamp > nowMillis + MAX_UPDATE_LEAD.toMillis())) {
+      if (jobTimeMillis != StateLine.NO_JOB_TIME) {
+        timestamp = hasUpdateTime ? timestamp : jobTimeMillis;
+        if (stageNode.timeToLive() != null) {
+          checkTime("job_time", jobTimeMillis);
+        }
+      }
+      if (hasStates && stageNode.timeToLive() != null) {
+        checkTime("updated_at", timestamp);
+      }
+    }
+
+    private void checkTime(String name, long timeMillis) {
+      if (timeMillis < MIN_UPDATE_MILLIS || timeMillis > nowMillis + MAX_UPDATE_LEAD.toMillis()) {
         throw new DecodeException(
-            "updated_at is %d, expected milliseconds since 1970 up to about now (%d)"
-                .formatted(timestamp, nowMillis));
+            "%s is %d, expected milliseconds since 1970 up to about now (%d)"
+                .formatted(name, timeMillis, nowMillis));
       }
     }
 

@@ -5,6 +5,12 @@ import io.keyflow.checkpoint.CheckpointReader;
 import io.keyflow.checkpoint.ParallelCalls;
 import io.keyflow.checkpoint.SegmentCopier;
 import io.keyflow.operators.StateExporter;
+import io.keyflow.protocol.assignment.JobTime;
+import io.keyflow.protocol.assignment.KeyGroupSets;
+import io.keyflow.protocol.manifest.ExpiryLimit;
+import io.keyflow.protocol.manifest.Manifest;
+import io.keyflow.protocol.manifest.StageWatermark;
+import io.keyflow.routing.KeyGroups;
 import io.keyflow.state.DetachedKeyGroup;
 import io.keyflow.state.cold.SegmentUsage;
 import io.keyflow.worker.restore.KeyGroupBatches;
@@ -12,9 +18,12 @@ import java.io.IOException;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
 import java.security.SecureRandom;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.Executor;
+import java.util.function.IntToLongFunction;
 
 /**
  * Rebuilds the key groups of a checkpoint as a worker would, which verifies them. Only one batch of
@@ -51,8 +60,32 @@ final class StateScanner {
     return storedBytes;
   }
 
-  private static StateExporter createExporter(StageSchema stage) {
-    return new StateExporter(stage, new SecureRandom().nextLong());
+  private StateExporter createExporter(StageSchema stage) {
+    Manifest manifest = reader.getManifest();
+    var clocks =
+        new StateExporter.Clocks(
+            JobTime.selectStartMillis(manifest.getInput(), manifest.getTriggerTimeMillis()),
+            computeExpiryBounds(manifest, stage.name()));
+    return new StateExporter(stage, new SecureRandom().nextLong(), Optional.of(clocks));
+  }
+
+  /** A checkpoint still has expired keys that no sweep has removed. An import would revive them. */
+  private static IntToLongFunction computeExpiryBounds(Manifest manifest, String stageName) {
+    var bounds = new long[KeyGroups.COUNT];
+    Arrays.fill(bounds, Long.MIN_VALUE);
+    for (StageWatermark clocks : manifest.getInput().getWatermarksList()) {
+      if (clocks.getStage().equals(stageName) && clocks.hasMaxExpiredTimeMillis()) {
+        Arrays.fill(bounds, clocks.getMaxExpiredTimeMillis());
+        for (ExpiryLimit limit : clocks.getExpiryLimitsList()) {
+          KeyGroupSets.decode(limit.getKeyGroups()).stream()
+              .forEach(
+                  keyGroup ->
+                      bounds[keyGroup] =
+                          Math.min(bounds[keyGroup], limit.getMaxExpiredTimeMillis()));
+        }
+      }
+    }
+    return keyGroup -> bounds[keyGroup];
   }
 
   private long scanStage(String stage, StateExporter exporter, KeyGroupBatches.Visitor visitor)

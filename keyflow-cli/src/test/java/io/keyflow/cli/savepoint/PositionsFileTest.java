@@ -26,7 +26,7 @@ class PositionsFileTest {
   @TempDir Path directory;
 
   @Test
-  void writesThePositionsOfTheJobsSources() throws IOException {
+  void marksThePositionsOfRemovedSources() throws IOException {
     Manifest.Builder manifest = Manifest.newBuilder();
     manifest.getJobBuilder().addSources("scans");
     for (String source : List.of("scans", "removed")) {
@@ -40,9 +40,14 @@ class PositionsFileTest {
     }
     var output = new ByteArrayOutputStream();
 
-    PositionsFile.writePositions(manifest.build(), output);
+    PositionsFile.writePositions(manifest.build(), "savepoint", output);
 
-    assertThat(output.toString(StandardCharsets.UTF_8)).isEqualTo(LINE + "\n");
+    assertThat(output.toString(StandardCharsets.UTF_8))
+        .isEqualTo(
+            LINE
+                + "\n"
+                + LINE.replace("scans", "removed")
+                    .replace("}", ",\"removed\":true,\"details\":\"GAc=\"}\n"));
   }
 
   @ParameterizedTest

@@ -93,7 +93,7 @@ class SavepointImportTest {
 
   private static final String FULL_LINE =
       """
-      {"stage":"s","key":"%s","version":9007199254740992,"updated_at":1799999999000,"states":{\
+      {"stage":"s","key":"%s","version":9007199254740992,"updated_at":1799999999000,"job_time":1800000000000,"states":{\
       "item":{"id":7,"color":"GREEN","time":"2027-01-01T00:00:00Z","note":null,\
       "shapes":[{"type":"Circle","radius":0.5},{"type":"Circle","radius":"NaN"},{"type":"Box","width":3}],\
       "tags":{"-1":["ü"],"2":[]},"extra":{"a":[null,1.50]}},"maybe":null,"log":["a","b"],\
@@ -141,7 +141,7 @@ class SavepointImportTest {
     assertThat(exportLines())
         .containsExactly(
             """
-            {"stage":"s","key":"k","version":1,"updated_at":1800000000000,"states":{"item":\
+            {"stage":"s","key":"k","version":1,"updated_at":1800000000000,"job_time":1800000000000,"states":{"item":\
             {"id":1,"color":"RED","time":"2027-01-01T00:00:00Z",\
             "shapes":[{"type":"Box","width":1,"label":"l"}],"tags":{}}}}""");
   }
@@ -154,7 +154,7 @@ class SavepointImportTest {
             .collect(
                 Collectors.joining(
                     ",",
-                    "{\"stage\":\"s\",\"key\":\"k\",\"version\":3,\"updated_at\":1799999999000,\"states\":{\"names\":[",
+                    "{\"stage\":\"s\",\"key\":\"k\",\"version\":3,\"updated_at\":1799999999000,\"job_time\":1800000000000,\"states\":{\"names\":[",
                     "]}}"));
 
     importText(line, 0);
@@ -250,7 +250,11 @@ class SavepointImportTest {
       files.readFiles(3);
       var savepoint =
           new SavepointImport(GRAPH, target, new SavepointImport.Options("import", hotBytes, 3));
-      return savepoint.commit(List.of(savepoint.writePart(KeyGroupRange.ALL, files)), List.of());
+      return savepoint.commit(
+          List.of(savepoint.writePart(KeyGroupRange.ALL, files)),
+          ImportedInput.fromOffsets(List.of()),
+          Manifest.getDefaultInstance(),
+          files.getJobTimeMillis());
     }
   }
 

@@ -2,6 +2,7 @@ package io.keyflow.coordinator.restore;
 
 import com.fasterxml.jackson.annotation.JsonCreator;
 import io.keyflow.protocol.manifest.ImportedOffset;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import tools.jackson.databind.JsonNode;
@@ -14,6 +15,10 @@ import tools.jackson.databind.JsonNode;
  */
 public record SplitOffset(String source, String partition, long offset) {
   private static final List<String> FIELD_NAMES = List.of("source", "partition", "offset");
+
+  /** Only an import needs these fields of a line. A restored state has its own values. */
+  private static final Set<String> IMPORT_FIELD_NAMES =
+      Set.of("details", "watermarks", "rejected_records");
 
   public static SplitOffset fromMessage(ImportedOffset message) {
     return new SplitOffset(message.getSource(), message.getPartition(), message.getOffset());
@@ -35,7 +40,9 @@ public record SplitOffset(String source, String partition, long offset) {
           "the position has the type %s, expected one object on each line"
               .formatted(json.getNodeType()));
     }
-    if (!Set.copyOf(json.propertyNames()).equals(Set.copyOf(FIELD_NAMES))) {
+    Set<String> names = new HashSet<>(json.propertyNames());
+    names.removeAll(IMPORT_FIELD_NAMES);
+    if (!names.equals(Set.copyOf(FIELD_NAMES))) {
       throw new IllegalArgumentException(
           "the position has the fields %s, expected an object with %s"
               .formatted(json.propertyNames(), FIELD_NAMES));
