@@ -175,7 +175,7 @@ class MetadataStateMachineTest {
             () ->
                 restored.restoreSnapshot(
                     ClusterMetadata.newBuilder().setFormatVersion(99).build().toByteArray()))
-        .hasMessageContaining("format version 99, expected 1 to 5");
+        .hasMessageContaining("format version 99, expected 1 to 6");
   }
 
   @Test
@@ -218,7 +218,7 @@ class MetadataStateMachineTest {
   void refusesAnEntryOfALaterFormatVersion() {
     assertThatThrownBy(() -> stateMachine.applyCommand(TERM, new byte[] {0, 99}))
         .rootCause()
-        .hasMessageContaining("format version 99, expected 1 to 5");
+        .hasMessageContaining("format version 99, expected 1 to 6");
   }
 
   @Test

@@ -4,11 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import io.keyflow.cli.CommandException;
-import io.keyflow.cli.Installation;
 import io.keyflow.cli.local.LocalCluster;
 import io.keyflow.cli.local.LocalNode;
 import io.keyflow.cli.local.NodeCustomizer;
 import io.keyflow.cli.local.NodeRole;
+import io.keyflow.protocol.level.FeatureLevel;
 import io.keyflow.tests.process.KeyflowProgram;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -22,12 +22,14 @@ import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
 
 /**
- * V1: changes a cluster under load, node by node, between this build and {@link NextLevelBuild}.
+ * V1: changes a cluster under load, node by node, between two builds with successive feature
+ * levels.
  */
 @Tag("long")
-class RollingUpgradeIT {
-  private static final int PRESENT_LEVEL = NextLevelBuild.PRESENT_LEVEL.number();
-  private static final int NEXT_LEVEL = NextLevelBuild.NEXT_LEVEL.number();
+abstract class RollingUpgradeIT {
+  /** {@code nextLevel} is the highest of {@code nextBuild}, and one above that of the other. */
+  record Upgrade(Path presentBuild, Path nextBuild, FeatureLevel nextLevel) {}
+
   private static final List<String> COORDINATORS =
       List.of("coordinator-0", "coordinator-1", "coordinator-2");
   private static final List<String> WORKERS = List.of("worker-0", "worker-1", "worker-2");
@@ -36,13 +38,21 @@ class RollingUpgradeIT {
   Path directory;
 
   private final Map<String, Path> homesByNode = new HashMap<>();
-  private final Path presentBuild = Installation.getHome();
+  private Path presentBuild;
+  private int presentLevel;
+  private int nextLevel;
   private CounterCluster cluster;
   private LocalCluster processes;
 
+  abstract Upgrade createUpgrade() throws IOException;
+
   @Test
   void upgradesWithoutARollbackAndCanBeUndoneUntilTheLevelIsRaised() throws Exception {
-    Path nextBuild = NextLevelBuild.createDistribution(directory);
+    Upgrade upgrade = createUpgrade();
+    Path nextBuild = upgrade.nextBuild();
+    presentBuild = upgrade.presentBuild();
+    nextLevel = upgrade.nextLevel().number();
+    presentLevel = nextLevel - 1;
     try (var _ = startCluster();
         var traffic = new CounterTraffic(cluster.getBootstrapServers());
         var client = cluster.createClient()) {
@@ -53,11 +63,11 @@ class RollingUpgradeIT {
         COORDINATORS.forEach(name -> replaceNode(name, nextBuild));
         replaceNode("worker-0", nextBuild);
         assertThat(cluster.runCommand("feature-level", "--raise").assertFailure())
-            .contains("The feature level stays " + PRESENT_LEVEL, "worker-1", "worker-2")
+            .contains("The feature level stays " + presentLevel, "worker-1", "worker-2")
             .doesNotContain("worker-0");
 
         writeSavepoint("before");
-        KeyflowProgram.runKeyflow("inspect", directory.resolve("before")).assertSuccess();
+        inspectWithPresentBuild("before").assertSuccess();
         replaceNode("coordinator-1", presentBuild);
         WORKERS.subList(1, 3).forEach(name -> replaceNode(name, nextBuild));
         assertThat(cluster.runCommand("feature-level", "--raise").assertFailure())
@@ -66,11 +76,11 @@ class RollingUpgradeIT {
 
         replaceNode("coordinator-1", nextBuild);
         assertThat(cluster.runCommand("feature-level", "--raise").assertSuccess())
-            .contains("The cluster is at feature level " + NEXT_LEVEL);
+            .contains("The cluster is at feature level " + nextLevel);
 
         writeSavepoint("after");
-        assertThat(KeyflowProgram.runKeyflow("inspect", directory.resolve("after")).assertFailure())
-            .contains("version is " + NextLevelBuild.NEXT_LEVEL.manifestFormat());
+        assertThat(inspectWithPresentBuild("after").assertFailure())
+            .contains("version is " + upgrade.nextLevel().manifestFormat());
 
         assertRefusesPresentBuild("worker-0");
         assertRefusesPresentBuild("coordinator-1");
@@ -93,7 +103,9 @@ class RollingUpgradeIT {
         new NodeCustomizer() {
           @Override
           public Path getHome(LocalNode node) {
-            return homesByNode.getOrDefault(node.name(), presentBuild);
+            return node.role() == NodeRole.KAFKA
+                ? NodeCustomizer.super.getHome(node)
+                : homesByNode.getOrDefault(node.name(), presentBuild);
           }
         };
     cluster =
@@ -106,6 +118,15 @@ class RollingUpgradeIT {
     processes = cluster.getProcesses();
     processes.waitUntilReady(CounterCluster.TIMEOUT);
     return cluster;
+  }
+
+  private KeyflowProgram.Result inspectWithPresentBuild(String savepointName) throws Exception {
+    return KeyflowProgram.runProcess(
+        new ProcessBuilder(
+                presentBuild.resolve("bin/keyflow").toString(),
+                "inspect",
+                directory.resolve(savepointName).toString())
+            .redirectErrorStream(true));
   }
 
   private void writeSavepoint(String name) throws Exception {
@@ -147,7 +168,7 @@ class RollingUpgradeIT {
     assertThat(log)
         .contains(
             "supports feature levels up to %d, but the cluster is at level %d"
-                .formatted(PRESENT_LEVEL, NEXT_LEVEL));
+                .formatted(presentLevel, nextLevel));
     return log;
   }
 
