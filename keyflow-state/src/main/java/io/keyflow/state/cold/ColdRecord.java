@@ -55,11 +55,7 @@ public final class ColdRecord {
    * @throws CorruptSegmentException if they are not the record at that address
    */
   public static ColdRecord parse(ColdAddress address, byte[] bytes) {
-    if (!SegmentFormat.isRecordValid(address, bytes)) {
-      throw new CorruptSegmentException(
-          address.segment(), address.offset(), "the record's checksum does not match");
-    }
-    return parseVerified(address, bytes, 0);
+    return new StoredRecord(address, bytes).decompress();
   }
 
   /** Like {@link #parse}, for a record at {@code offset} whose checksum has been verified. */

@@ -1,5 +1,6 @@
 package io.keyflow.state.store;
 
+import io.keyflow.api.codec.ByteWriter;
 import io.keyflow.state.cold.ColdAddress;
 import io.keyflow.state.cold.ColdRecord;
 import io.keyflow.state.cold.ColdStatistics;
@@ -82,7 +83,7 @@ public final class ColdKeys {
     this.limits = limits;
     this.transaction = transaction;
     prefixWriter = new ListPrefixWriter(schema, tracker);
-    prefixLoader = new ListPrefixLoader(schema, tracker, prefixWriter);
+    prefixLoader = new ListPrefixLoader(schema, tracker, prefixWriter, limits.listLoads());
     this.schema = schema;
     this.contents = contents;
     this.tracker = tracker;
@@ -308,8 +309,8 @@ public final class ColdKeys {
         : prefixLoader.findMissingChunk(group, rootKey);
   }
 
-  void awaitList(KeyGroup group, EntryKey rootKey, int slot) {
-    prefixLoader.awaitList(group, rootKey, slot);
+  void awaitList(KeyGroup group, EntryKey rootKey, int slot, ByteWriter buffer) {
+    prefixLoader.awaitList(group, rootKey, slot, buffer);
   }
 
   boolean isListAwaited(KeyGroup group, EntryKey rootKey) {
@@ -365,6 +366,7 @@ public final class ColdKeys {
   void discardPendingWork() {
     List.copyOf(builds).forEach(SegmentBuild::discard);
     prefixLoader.cancelAllWaits();
+    transaction.get().releaseListBuffer();
     pinnedBytesByKeyGroup.clear();
   }
 

@@ -18,6 +18,7 @@ import io.keyflow.state.table.SequenceLock;
 import io.keyflow.state.table.StoredRange;
 import io.keyflow.state.table.TableSchema;
 import java.util.Arrays;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,8 +29,6 @@ import org.jspecify.annotations.Nullable;
  * <p>Thread ownership: the store's writer, which reuses one instance.
  */
 public final class KeyTransaction implements KeyState {
-  private static final int NO_SLOT = -1;
-
   private final TableSchema schema;
   private final ChangeTracker tracker;
   private final ExpiryClock clock;
@@ -58,7 +57,10 @@ public final class KeyTransaction implements KeyState {
   private boolean hasListParts;
 
   /** The list with a prefix that this transaction has tried to read, if any. */
-  private int missingSlot = NO_SLOT;
+  private int missingSlot;
+
+  /** Has room for that list, and holds its capacity of the {@link ListLoadBudget}. */
+  private @Nullable ByteWriter missingListBuffer;
 
   private boolean hasStateWrites;
   private long childWriteBytes;
@@ -145,9 +147,9 @@ public final class KeyTransaction implements KeyState {
    * #getColdAddress} has that from now on. Call it after the job's code has returned.
    */
   public boolean awaitMissingState() {
-    if (missingSlot != NO_SLOT) {
-      coldKeys.awaitList(group, key, missingSlot);
-      missingSlot = NO_SLOT;
+    if (missingListBuffer != null) {
+      coldKeys.awaitList(group, key, missingSlot, missingListBuffer);
+      missingListBuffer = null;
     }
     return isKeyCold;
   }
@@ -352,7 +354,7 @@ public final class KeyTransaction implements KeyState {
     entry = keyGroup.findEntry(key);
     isKeyCold = false;
     hasListParts = keyGroup.hasListParts();
-    missingSlot = NO_SLOT;
+    releaseListBuffer();
     if (shape.isNarrow(entry)) {
       openNarrowEntry();
     }
@@ -363,6 +365,14 @@ public final class KeyTransaction implements KeyState {
     if (hasListParts && !isKeyCold && coldKeys.isListAwaited(group, key)) {
       isKeyCold = !coldKeys.tryJoinList(group, key);
       entry = group.findEntry(key);
+    }
+  }
+
+  /** Releases the buffer of a list that a call has read, but that nobody has then awaited. */
+  void releaseListBuffer() {
+    if (missingListBuffer != null) {
+      limits.listLoads().releaseBytes(missingListBuffer.getArray().length);
+      missingListBuffer = null;
     }
   }
 
@@ -384,10 +394,24 @@ public final class KeyTransaction implements KeyState {
         : 0;
   }
 
+  /** Allocates the list's buffer inside the job's call, so a lack of heap fails only that (K8). */
   private RuntimeException abandonForList(int slot) {
-    long sizeBytes = prefix.listChunks().stream().skip(1).mapToLong(ListChunk::sizeBytes).sum();
-    if (sizeBytes > limits.maxCallBytes()) {
+    List<ListChunk> chunks = prefix.listChunks();
+    long laterChunkBytes = chunks.stream().skip(1).mapToLong(ListChunk::sizeBytes).sum();
+    if (laterChunkBytes > limits.maxCallBytes()) {
       return limits.createReadFailure();
+    }
+    int sizeBytes =
+        Math.toIntExact(
+            chunks.getFirst().sizeBytes()
+                + laterChunkBytes
+                + schema.getCell(slot).getLength(entry));
+    limits.listLoads().acquireBytes(sizeBytes);
+    try {
+      missingListBuffer = new ByteWriter(sizeBytes);
+    } catch (OutOfMemoryError e) {
+      limits.listLoads().releaseBytes(sizeBytes);
+      throw e;
     }
     cellsBySlot[slot].countRead();
     missingSlot = slot;

@@ -179,6 +179,7 @@ public final class KeyedStore implements AutoCloseable {
     TimerWriter previous = timerWriter;
     timerWriter = new TimerWriter(schema, tracker, timerIndex, heldEntries);
     timerWriter.adoptCommittedWrites(previous);
+    transaction.releaseListBuffer();
     transaction =
         new KeyTransaction(
             schema, tracker, clock, timerWriter, limits, watches, coldKeys, accessCheck);
@@ -563,6 +564,7 @@ public final class KeyedStore implements AutoCloseable {
     timerWriter.applyWrites();
     finishSnapshot();
     listAllGroups().forEach(this::freeGroup);
+    transaction.releaseListBuffer();
     snapshotter.clearHistory();
     undoLog.clear();
     pageMaintenance.reportStateBytes(0);

@@ -2,6 +2,7 @@ package io.keyflow.state.store;
 
 import static java.util.Objects.requireNonNull;
 
+import io.keyflow.api.codec.ByteReader;
 import io.keyflow.api.codec.ByteWriter;
 import io.keyflow.state.cold.ColdAddress;
 import io.keyflow.state.cold.ColdRecord;
@@ -15,45 +16,61 @@ import io.keyflow.state.table.TableSchema;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SequencedMap;
+import java.util.function.BiPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Collects the chunks of the lists that transactions wait to read, and joins each {@link
  * ListPrefix} to its tail once all have arrived.
  *
- * <p>Invariant: the prefix of an awaited list does not change, unless its wait is cancelled.
+ * <p>Invariants: the prefix of an awaited list does not change, unless its wait is cancelled. All
+ * the heap that a list needs here is allocated before its wait, within the {@link ListLoadBudget}.
  *
  * <p>Thread ownership: the store's writer.
  */
 final class ListPrefixLoader {
   private record AwaitedKey(KeyGroup group, ByteBuffer key) {}
 
+  /** {@code endOffset} is where the chunk's elements end in its list's buffer. */
+  private record MissingChunk(ListChunk chunk, int endOffset) {}
+
   private static final class AwaitedList {
     final byte[] key;
     final int slot;
-    final SequencedMap<Long, ListChunk> missingChunks = new LinkedHashMap<>();
-    final Map<Long, ColdRecord> recordsByChunkId = new HashMap<>();
+    final long firstIndex;
+    final ByteWriter elements;
+    final int reservedBytes;
+    final SequencedMap<Long, MissingChunk> missingChunks = new LinkedHashMap<>();
+
+    /** Above 0 if the list has dropped a part of its first chunk. */
+    int startOffset;
+
     boolean isRecentlyUsed = true;
 
-    AwaitedList(byte[] key, int slot) {
+    AwaitedList(byte[] key, int slot, long firstIndex, ByteWriter elements) {
       this.key = key;
       this.slot = slot;
+      this.firstIndex = firstIndex;
+      this.elements = elements;
+      reservedBytes = elements.getArray().length;
     }
   }
 
   private final TableSchema schema;
   private final ChangeTracker tracker;
   private final ListPrefixWriter writer;
+  private final ListLoadBudget budget;
   private final ListPrefix prefix;
   private final EntryKey ownerKey;
   private final Map<AwaitedKey, AwaitedList> lists = new LinkedHashMap<>();
 
-  ListPrefixLoader(TableSchema schema, ChangeTracker tracker, ListPrefixWriter writer) {
+  ListPrefixLoader(
+      TableSchema schema, ChangeTracker tracker, ListPrefixWriter writer, ListLoadBudget budget) {
+    this.budget = budget;
     this.schema = schema;
     this.tracker = tracker;
     this.writer = writer;
@@ -61,12 +78,20 @@ final class ListPrefixLoader {
     ownerKey = new EntryKey(schema);
   }
 
-  /** Begins to wait for a list that has a prefix. */
-  void awaitList(KeyGroup group, EntryKey key, int slot) {
-    int keyEnd = key.getOffset() + key.getLength();
-    var list = new AwaitedList(Arrays.copyOfRange(key.getArray(), key.getOffset(), keyEnd), slot);
+  /**
+   * Begins to wait for a list that has a prefix. {@code buffer} has room for the whole list, and
+   * holds its capacity of the budget, which the end of the wait releases.
+   */
+  void awaitList(KeyGroup group, EntryKey key, int slot, ByteWriter buffer) {
+    cancelWait(group, key);
     prefix.locatePrefix(group, key, slot);
-    prefix.listChunks().forEach(chunk -> list.missingChunks.put(chunk.id(), chunk));
+    byte[] keyBytes =
+        Arrays.copyOfRange(key.getArray(), key.getOffset(), key.getOffset() + key.getLength());
+    var list = new AwaitedList(keyBytes, slot, prefix.getFirstIndex(), buffer);
+    for (ListChunk chunk : prefix.listChunks()) {
+      int offset = buffer.reserve(chunk.sizeBytes());
+      list.missingChunks.put(chunk.id(), new MissingChunk(chunk, offset + chunk.sizeBytes()));
+    }
     lists.put(new AwaitedKey(group, ByteBuffer.wrap(list.key)), list);
   }
 
@@ -91,31 +116,32 @@ final class ListPrefixLoader {
     return addresses;
   }
 
-  /** Keeps the record of a chunk, and returns true, if its list is awaited. */
+  /** Copies the elements of a chunk, and returns true, if its list is awaited. */
   boolean addChunk(KeyGroup group, ColdRecord record) {
     ListPrefix.selectOwner(record.getKey(), ownerKey);
     AwaitedList list = findList(group, ownerKey);
     long chunkId = ListPrefix.getChunkId(record.getKey());
-    ListChunk chunk = list == null ? null : list.missingChunks.get(chunkId);
-    if (list == null || chunk == null) {
+    MissingChunk missing = list == null ? null : list.missingChunks.get(chunkId);
+    if (list == null || missing == null) {
       return false;
     }
-    var _ = chunk.readElements(record, 0);
+    ByteReader elements = missing.chunk().readElements(record, list.firstIndex);
+    int length = elements.getRemaining();
+    int offset = missing.endOffset() - length;
+    System.arraycopy(
+        elements.getArray(), elements.getPosition(), list.elements.getArray(), offset, length);
+    if (length < missing.chunk().sizeBytes()) {
+      list.startOffset = Math.max(list.startOffset, offset);
+    }
     list.missingChunks.remove(chunkId);
-    list.recordsByChunkId.put(chunkId, record);
     return true;
   }
 
   /** Makes the awaited list of a hot key whole. All its chunks must have arrived. */
   void joinList(KeyGroup group, EntryKey key) {
     AwaitedList list = requireNonNull(findList(group, key));
-    cancelWait(group, key);
     prefix.locatePrefix(group, key, list.slot);
-    var elements = new ByteWriter();
-    for (ListChunk chunk : prefix.listChunks()) {
-      ColdRecord record = requireNonNull(list.recordsByChunkId.remove(chunk.id()));
-      chunk.copyElements(record, prefix.getFirstIndex(), elements);
-    }
+    ByteWriter elements = list.elements;
     long entry = group.findEntry(key);
     int count = prefix.getElementCount() + schema.countElements(list.slot, entry);
     new EntryCopier(schema, length -> length).copyCell(schema.getCell(list.slot), entry, elements);
@@ -123,32 +149,45 @@ final class ListPrefixLoader {
     change.getKey().wrapBytes(Entry.ROOT, list.key, 0, list.key.length);
     CellChange cell = change.getCells()[schema.getFieldIndex(list.slot)];
     cell.setKeptElements(false, 0, 0);
-    cell.setAddedElements(count, elements.getArray(), 0, elements.getPosition());
+    cell.setAddedElements(
+        count, elements.getArray(), list.startOffset, elements.getPosition() - list.startOffset);
     group.getLock().beginWrite();
     tracker.updateEntry(group, entry, change);
     writer.trimPrefix(group, key, list.slot, 0);
     group.getLock().endWrite();
+    cancelWait(group, key);
     Compaction.compactAfterWrite(group);
   }
 
   void cancelWait(KeyGroup group, EntryKey key) {
-    if (!lists.isEmpty()) {
-      lists.remove(wrapKey(group, key));
+    AwaitedList list = lists.isEmpty() ? null : lists.remove(wrapKey(group, key));
+    if (list != null) {
+      budget.releaseBytes(list.reservedBytes);
     }
   }
 
   void cancelWaits(int keyGroup) {
-    lists.keySet().removeIf(key -> key.group.getId() == keyGroup);
+    cancelWaitsIf((key, _) -> key.group.getId() == keyGroup);
   }
 
   void cancelAllWaits() {
-    lists.clear();
+    cancelWaitsIf((_, _) -> true);
   }
 
   /** Cancels the waits that no transaction has asked about since the previous call. */
   void cancelIdleWaits() {
-    lists.values().removeIf(list -> !list.isRecentlyUsed);
+    cancelWaitsIf((_, list) -> !list.isRecentlyUsed);
     lists.values().forEach(list -> list.isRecentlyUsed = false);
+  }
+
+  private void cancelWaitsIf(BiPredicate<AwaitedKey, AwaitedList> isCancelled) {
+    for (var entries = lists.entrySet().iterator(); entries.hasNext(); ) {
+      Map.Entry<AwaitedKey, AwaitedList> entry = entries.next();
+      if (isCancelled.test(entry.getKey(), entry.getValue())) {
+        budget.releaseBytes(entry.getValue().reservedBytes);
+        entries.remove();
+      }
+    }
   }
 
   private List<ColdAddress> listMissingChunks(KeyGroup group, AwaitedList list, int maxCount) {

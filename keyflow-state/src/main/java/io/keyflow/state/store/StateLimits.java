@@ -10,7 +10,12 @@ import io.keyflow.state.StateLimitException;
  * @param maxKeyGroupBytes the size of a key group beyond which its large keys cannot grow
  * @param minSpillBytes the size of a list's tail from which it is moved to the list's prefix
  */
-record StateLimits(int maxCallBytes, long maxKeyGroupBytes, int minSpillBytes) {
+record StateLimits(
+    int maxCallBytes, long maxKeyGroupBytes, int minSpillBytes, ListLoadBudget listLoads) {
+  /** The call that reads a loaded list needs as much again for its copy, and for the elements. */
+  private static final ListLoadBudget PROCESS_LIST_LOADS =
+      new ListLoadBudget(Runtime.getRuntime().maxMemory() / 3);
+
   private static final int MAX_CHUNK_FACTOR = 16;
 
   /** With the reserve and the held events, every snapshot block fits an array. */
@@ -21,6 +26,10 @@ record StateLimits(int maxCallBytes, long maxKeyGroupBytes, int minSpillBytes) {
 
   /** A key with more map entries is large. */
   static final int MAX_SMALL_KEY_MAP_SIZE = 1024;
+
+  StateLimits(int maxCallBytes, long maxKeyGroupBytes, int minSpillBytes) {
+    this(maxCallBytes, maxKeyGroupBytes, minSpillBytes, PROCESS_LIST_LOADS);
+  }
 
   /** Small keys may use an eighth more, so that a key that fills its key group fails alone. */
   long getKeyGroupLimitBytes(boolean isLargeKey) {

@@ -2,12 +2,14 @@ package io.keyflow.state.store;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatNoException;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.keyflow.api.codec.Codecs;
 import io.keyflow.state.DetachedKeyGroup;
 import io.keyflow.state.StateLayout;
 import io.keyflow.state.StateLayout.Slot;
+import io.keyflow.state.StateLimitException;
 import io.keyflow.state.cold.SegmentUsage;
 import java.util.ArrayList;
 import java.util.List;
@@ -29,13 +31,21 @@ class ListPrefixTest {
   private static final int PAGE_SIZE = 70;
   private static final int MIN_SPILL_BYTES = 64;
 
+  private static final long LOAD_BUDGET_BYTES = 1 << 20;
+
+  private final ListLoadBudget loadBudget = new ListLoadBudget(LOAD_BUDGET_BYTES);
+
   @AutoClose
   private final TestStore test =
       new TestStore(
           createLayout(TestStore.LAYOUT, MAX_LENGTH),
           1,
           Long.MAX_VALUE,
-          TestStore.createLimits(MIN_SPILL_BYTES));
+          new StateLimits(
+              StateLimits.DEFAULT.maxCallBytes(),
+              StateLimits.DEFAULT.maxKeyGroupBytes(),
+              MIN_SPILL_BYTES,
+              loadBudget));
 
   private List<String> model = new ArrayList<>();
   private int maxLength = MAX_LENGTH;
@@ -54,6 +64,37 @@ class ListPrefixTest {
     assertThat(test.beginTransaction(KEY).getElementCount(LIST)).isEqualTo(MAX_LENGTH);
     assertThat(test.store.getColdKeys().getHotBytes(0)).isLessThan(500);
     assertThat(test.store.getStatistics().keyCount()).isEqualTo(1);
+  }
+
+  @Test
+  void failsOnlyTheCallThatReadsAListForWhichTheHeapHasNoRoom() {
+    appendElements(MAX_LENGTH);
+    test.offloadAllKeys();
+    loadBudget.acquireBytes(LOAD_BUDGET_BYTES - 1000);
+
+    assertThatThrownBy(this::readInTransaction)
+        .isInstanceOf(StateLimitException.class)
+        .hasMessageContaining("Raise its heap");
+    appendElements(1);
+
+    loadBudget.releaseBytes(LOAD_BUDGET_BYTES - 1000);
+    assertThat(readInTransaction()).isEqualTo(model);
+    assertThatNoException().isThrownBy(() -> loadBudget.acquireBytes(LOAD_BUDGET_BYTES));
+  }
+
+  @Test
+  void releasesTheHeapOfAListThatIsNoLongerAwaited() {
+    appendElements(MAX_LENGTH);
+    test.offloadAllKeys();
+    for (int count = 0; count < 2; count++) {
+      assertThatThrownBy(() -> test.beginTransaction(KEY).readElements(LIST))
+          .isInstanceOf(ColdKeyException.class);
+    }
+    assertThat(test.store.getTransaction().awaitMissingState()).isTrue();
+
+    test.store.getColdKeys().discardPendingWork();
+
+    assertThatNoException().isThrownBy(() -> loadBudget.acquireBytes(LOAD_BUDGET_BYTES));
   }
 
   @Test

@@ -4,8 +4,8 @@ import static java.util.Objects.requireNonNull;
 import static java.util.stream.Gatherers.windowFixed;
 
 import io.keyflow.state.cold.ColdAddress;
-import io.keyflow.state.cold.ColdRecord;
 import io.keyflow.state.cold.MissingRecords;
+import io.keyflow.state.cold.StoredRecord;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -19,7 +19,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Loads the records of cold keys for queries, and keeps the latest ones for the repetition of their
- * reads. The bytes at an address never change, so no entry becomes stale (K13). Thread-safe.
+ * reads. They stay compressed, so the limits count all their heap. The bytes at an address never
+ * change, so no entry becomes stale (K13). Thread-safe.
  */
 public final class ColdRecordCache {
   static final long MAX_CACHED_BYTES = 16 << 20;
@@ -31,16 +32,16 @@ public final class ColdRecordCache {
   /** The records that one read loads at a time. */
   private static final int WINDOW_SIZE = 32;
 
-  private final Function<ColdAddress, CompletableFuture<ColdRecord>> recordReader;
-  private final Map<ColdAddress, CompletableFuture<ColdRecord>> loads = new HashMap<>();
-  private final SequencedMap<ColdAddress, ColdRecord> records = new LinkedHashMap<>();
+  private final Function<ColdAddress, CompletableFuture<StoredRecord>> recordReader;
+  private final Map<ColdAddress, CompletableFuture<StoredRecord>> loads = new HashMap<>();
+  private final SequencedMap<ColdAddress, StoredRecord> records = new LinkedHashMap<>();
   private long loadingBytes;
   private long cachedBytes;
 
   /** The size of the records of the reads that are loading several. */
   private long collectedBytes;
 
-  ColdRecordCache(Function<ColdAddress, CompletableFuture<ColdRecord>> recordReader) {
+  ColdRecordCache(Function<ColdAddress, CompletableFuture<StoredRecord>> recordReader) {
     this.recordReader = recordReader;
   }
 
@@ -48,7 +49,7 @@ public final class ColdRecordCache {
    * Like {@link #loadRecord}, for all records of one read. They are the latest in the cache when
    * the result completes, also if they exceed its limit together.
    */
-  public CompletableFuture<List<ColdRecord>> loadRecords(MissingRecords missing) {
+  public CompletableFuture<List<StoredRecord>> loadRecords(MissingRecords missing) {
     List<ColdAddress> addresses = missing.addresses();
     if (addresses.size() == 1) {
       return loadRecord(addresses.getFirst()).thenApply(List::of);
@@ -63,7 +64,7 @@ public final class ColdRecordCache {
       }
       collectedBytes += missing.sizeBytes();
     }
-    var loaded = new ArrayList<ColdRecord>();
+    var loaded = new ArrayList<StoredRecord>();
     CompletableFuture<?> previousLoads = CompletableFuture.completedFuture(loaded);
     for (List<ColdAddress> window : addresses.stream().gather(windowFixed(WINDOW_SIZE)).toList()) {
       previousLoads = previousLoads.thenCompose(_ -> loadWindow(window, loaded));
@@ -73,13 +74,14 @@ public final class ColdRecordCache {
         .thenApply(_ -> loaded);
   }
 
-  private CompletableFuture<?> loadWindow(List<ColdAddress> addresses, List<ColdRecord> output) {
-    List<CompletableFuture<ColdRecord>> window = addresses.stream().map(this::loadRecord).toList();
+  private CompletableFuture<?> loadWindow(List<ColdAddress> addresses, List<StoredRecord> output) {
+    List<CompletableFuture<StoredRecord>> window =
+        addresses.stream().map(this::loadRecord).toList();
     return CompletableFuture.allOf(window.toArray(CompletableFuture<?>[]::new))
         .thenRun(() -> window.forEach(load -> output.add(load.resultNow())));
   }
 
-  private synchronized void finishCollection(MissingRecords missing, List<ColdRecord> loaded) {
+  private synchronized void finishCollection(MissingRecords missing, List<StoredRecord> loaded) {
     collectedBytes -= missing.sizeBytes();
     evictRecords();
     loaded.forEach(this::addRecord);
@@ -88,15 +90,15 @@ public final class ColdRecordCache {
   /**
    * Returns the record. The result fails if it is unreadable, or too many loads are in progress.
    */
-  CompletableFuture<ColdRecord> loadRecord(ColdAddress address) {
-    var load = new CompletableFuture<ColdRecord>();
+  CompletableFuture<StoredRecord> loadRecord(ColdAddress address) {
+    var load = new CompletableFuture<StoredRecord>();
     synchronized (this) {
-      ColdRecord record = records.get(address);
+      StoredRecord record = records.get(address);
       if (record != null) {
         records.putLast(address, record);
         return CompletableFuture.completedFuture(record);
       }
-      CompletableFuture<ColdRecord> started = loads.get(address);
+      CompletableFuture<StoredRecord> started = loads.get(address);
       if (started != null) {
         return started;
       }
@@ -121,7 +123,7 @@ public final class ColdRecordCache {
     return load;
   }
 
-  private synchronized void finishLoad(ColdAddress address, @Nullable ColdRecord record) {
+  private synchronized void finishLoad(ColdAddress address, @Nullable StoredRecord record) {
     loads.remove(address);
     loadingBytes -= address.length() + ENTRY_OVERHEAD_BYTES;
     if (record == null) {
@@ -138,7 +140,7 @@ public final class ColdRecordCache {
     }
   }
 
-  private void addRecord(ColdRecord record) {
+  private void addRecord(StoredRecord record) {
     if (records.putLast(record.getAddress(), record) == null) {
       cachedBytes += measureRecord(record);
     }
@@ -149,7 +151,7 @@ public final class ColdRecordCache {
         new RejectedExecutionException("Too many reads of cold keys are in progress"));
   }
 
-  private static long measureRecord(ColdRecord record) {
-    return (long) record.getKey().length + record.getContents().length + ENTRY_OVERHEAD_BYTES;
+  private static long measureRecord(StoredRecord record) {
+    return (long) record.getAddress().length() + ENTRY_OVERHEAD_BYTES;
   }
 }

@@ -8,11 +8,11 @@ import io.keyflow.runtime.NodeEnvironment;
 import io.keyflow.runtime.Scheduler;
 import io.keyflow.runtime.disk.Disk;
 import io.keyflow.state.cold.ColdAddress;
-import io.keyflow.state.cold.ColdRecord;
 import io.keyflow.state.cold.CorruptSegmentException;
 import io.keyflow.state.cold.SegmentFormat;
 import io.keyflow.state.cold.SegmentId;
 import io.keyflow.state.cold.SegmentUsage;
+import io.keyflow.state.cold.StoredRecord;
 import io.micrometer.core.instrument.Counter;
 import java.io.IOException;
 import java.time.Duration;
@@ -82,13 +82,13 @@ final class SegmentReader {
     failedReadCount = registerCounter(environment, "failed");
   }
 
-  CompletableFuture<ColdRecord> readRecord(ColdAddress address) {
+  CompletableFuture<StoredRecord> readRecord(ColdAddress address) {
     return new Read<>(
             address.segment(),
             address.offset(),
             address.length(),
             HEDGE_DELAY_NANOS,
-            bytes -> ColdRecord.parse(address, bytes))
+            bytes -> new StoredRecord(address, bytes))
         .startRead(disk.getReadExecutor());
   }
 

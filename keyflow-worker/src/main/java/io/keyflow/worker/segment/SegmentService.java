@@ -12,10 +12,10 @@ import io.keyflow.runtime.Clock;
 import io.keyflow.runtime.NodeEnvironment;
 import io.keyflow.runtime.Scheduler;
 import io.keyflow.state.cold.ColdAddress;
-import io.keyflow.state.cold.ColdRecord;
 import io.keyflow.state.cold.Segment;
 import io.keyflow.state.cold.SegmentId;
 import io.keyflow.state.cold.SegmentUsage;
+import io.keyflow.state.cold.StoredRecord;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.FunctionCounter;
 import io.micrometer.core.instrument.Gauge;
@@ -219,7 +219,7 @@ public final class SegmentService implements SegmentStore {
   }
 
   @Override
-  public CompletableFuture<ColdRecord> readRecord(ColdAddress address) {
+  public CompletableFuture<StoredRecord> readRecord(ColdAddress address) {
     return reader.readRecord(address);
   }
 

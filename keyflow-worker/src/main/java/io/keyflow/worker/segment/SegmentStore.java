@@ -1,9 +1,9 @@
 package io.keyflow.worker.segment;
 
 import io.keyflow.state.cold.ColdAddress;
-import io.keyflow.state.cold.ColdRecord;
 import io.keyflow.state.cold.Segment;
 import io.keyflow.state.cold.SegmentUsage;
+import io.keyflow.state.cold.StoredRecord;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -29,7 +29,7 @@ public interface SegmentStore {
    */
   CompletableFuture<@Nullable Void> writeSegments(List<Segment> segments);
 
-  CompletableFuture<ColdRecord> readRecord(ColdAddress address);
+  CompletableFuture<StoredRecord> readRecord(ColdAddress address);
 
   CompletableFuture<byte[]> readSegment(SegmentUsage segment);
 }

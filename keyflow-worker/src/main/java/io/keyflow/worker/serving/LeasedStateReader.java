@@ -15,8 +15,8 @@ import io.keyflow.query.backend.ReadSizeExceededException;
 import io.keyflow.query.execution.ReadLimits;
 import io.keyflow.routing.InputPosition;
 import io.keyflow.state.UnsavedChange;
-import io.keyflow.state.cold.ColdRecord;
 import io.keyflow.state.cold.MissingRecords;
+import io.keyflow.state.cold.StoredRecord;
 import io.keyflow.worker.serving.ServingState.Ownership;
 import io.keyflow.worker.shuffle.TaskPartitioner;
 import io.keyflow.worker.task.keyed.AppliedOffsets;
@@ -234,7 +234,9 @@ final class LeasedStateReader implements BackendReader {
           reader.readPage(route.indexInStage, keyGroup, key, keyLength, options.parameters());
       while (outcome == ViewReader.Result.COLD) {
         // The second read validates the stub again, which a compaction may have changed.
-        getColdRecords(route, reader.getMissingRecords()).forEach(reader::addColdRecord);
+        for (StoredRecord record : getColdRecords(route, reader.getMissingRecords())) {
+          reader.addColdRecord(record.decompress());
+        }
         outcome =
             reader.readPage(route.indexInStage, keyGroup, key, keyLength, options.parameters());
       }
@@ -248,8 +250,8 @@ final class LeasedStateReader implements BackendReader {
   }
 
   /** No read waits for I/O on its thread (K11). */
-  private static List<ColdRecord> getColdRecords(ViewRoute route, MissingRecords missing) {
-    CompletableFuture<List<ColdRecord>> load =
+  private static List<StoredRecord> getColdRecords(ViewRoute route, MissingRecords missing) {
+    CompletableFuture<List<StoredRecord>> load =
         route.views.stages().getColdRecords().loadRecords(missing);
     if (load.state() != Future.State.SUCCESS) {
       throw new ReadPendingException(load);

@@ -8,8 +8,10 @@ import io.keyflow.state.cold.ColdRecord;
 import io.keyflow.state.cold.MissingRecords;
 import io.keyflow.state.cold.SegmentId;
 import io.keyflow.state.cold.SegmentWriter;
+import io.keyflow.state.cold.StoredRecord;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
@@ -27,15 +29,30 @@ class ColdRecordCacheTest {
   void keepsAllChunksOfAListThatExceedsTheCacheForTheRepeatedRead() {
     MissingRecords missing = writeChunks(2 * ColdRecordCache.MAX_CACHED_BYTES);
 
-    CompletableFuture<List<ColdRecord>> load = cache.loadRecords(missing);
+    CompletableFuture<List<StoredRecord>> load = cache.loadRecords(missing);
     assertThat(cache.loadRecords(missing)).as("a second large read").isCompletedExceptionally();
     while (!reads.isEmpty()) {
       assertThat(reads).hasSizeLessThanOrEqualTo(32);
       reads.remove().run();
     }
 
-    assertThat(load.resultNow()).map(ColdRecord::getAddress).isEqualTo(missing.addresses());
+    assertThat(load.resultNow()).map(StoredRecord::getAddress).isEqualTo(missing.addresses());
     assertThat(cache.loadRecords(missing)).isCompletedWithValue(load.resultNow());
+  }
+
+  @Test
+  void keepsRecordsCompressed() {
+    List<ColdAddress> addresses = writeChunks(4 * ColdRecordCache.MAX_CACHED_BYTES).addresses();
+
+    List<CompletableFuture<StoredRecord>> loads =
+        addresses.stream().map(cache::loadRecord).toList();
+    reads.forEach(Runnable::run);
+
+    assertThat(loads)
+        .allMatch(load -> load.resultNow().decompress().getContents().length > CHUNK_BYTES);
+    assertThat(addresses)
+        .as("the cached records")
+        .allMatch(address -> cache.loadRecord(address).isDone());
   }
 
   private MissingRecords writeChunks(long sizeBytes) {
@@ -54,9 +71,11 @@ class ColdRecordCacheTest {
     return new MissingRecords(addresses, sizeBytes);
   }
 
-  private CompletableFuture<ColdRecord> readRecord(ColdAddress address) {
-    var read = new CompletableFuture<ColdRecord>();
-    reads.add(() -> read.complete(ColdRecord.parseVerified(address, segment, address.offset())));
+  private CompletableFuture<StoredRecord> readRecord(ColdAddress address) {
+    var read = new CompletableFuture<StoredRecord>();
+    byte[] bytes =
+        Arrays.copyOfRange(segment, address.offset(), address.offset() + address.length());
+    reads.add(() -> read.complete(new StoredRecord(address, bytes)));
     return read;
   }
 }

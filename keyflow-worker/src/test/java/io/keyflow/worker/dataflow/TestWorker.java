@@ -42,6 +42,7 @@ final class TestWorker implements DataflowListener {
   final Dataflow dataflow;
   final Map<Long, WorkerSnapshot> snapshots = new HashMap<>();
   final FakeMemory memory = new FakeMemory();
+  final SimulatedStore store = new SimulatedStore();
   AttemptFailure failure;
   long caughtUpAttempt;
   int restoredKeyGroupCount;
@@ -85,7 +86,7 @@ final class TestWorker implements DataflowListener {
             environment,
             dataflowSettings,
             memory,
-            new SegmentService(environment, new SimulatedStore()),
+            new SegmentService(environment, store),
             new WorkerJob(graph, "test", sources),
             environment.createScheduler("control"),
             this);

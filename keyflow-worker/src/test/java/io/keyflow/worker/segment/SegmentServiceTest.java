@@ -8,12 +8,12 @@ import io.keyflow.checkpoint.OwnerRecords;
 import io.keyflow.checkpoint.SegmentDirectory;
 import io.keyflow.protocol.control.WaitCondition;
 import io.keyflow.state.cold.ColdAddress;
-import io.keyflow.state.cold.ColdRecord;
 import io.keyflow.state.cold.Segment;
 import io.keyflow.state.cold.SegmentFormat;
 import io.keyflow.state.cold.SegmentId;
 import io.keyflow.state.cold.SegmentUsage;
 import io.keyflow.state.cold.SegmentWriter;
+import io.keyflow.state.cold.StoredRecord;
 import io.keyflow.testsupport.connector.SimulatedStore;
 import io.keyflow.testsupport.runtime.EventQueue;
 import io.keyflow.testsupport.runtime.SimulatedDisk;
@@ -113,7 +113,7 @@ class SegmentServiceTest {
     disk.stallFor(Duration.ofSeconds(1));
     store.getOutage().activate();
 
-    CompletableFuture<ColdRecord> record = service.readRecord(getAddress(segment));
+    CompletableFuture<StoredRecord> record = service.readRecord(getAddress(segment));
     runSeconds(2);
 
     assertThat(record).isCompleted();
@@ -127,7 +127,7 @@ class SegmentServiceTest {
     String name = DIRECTORY.getObjectName(segment.id());
     sharedStore.writeObject(name, new byte[segment.sizeBytes()]);
 
-    CompletableFuture<ColdRecord> record = service.readRecord(getAddress(segment));
+    CompletableFuture<StoredRecord> record = service.readRecord(getAddress(segment));
     runSeconds(5);
 
     assertThat(record.exceptionNow()).hasMessageContaining(name);
@@ -347,9 +347,9 @@ class SegmentServiceTest {
   }
 
   private String readKey(SegmentUsage segment) {
-    CompletableFuture<ColdRecord> record = service.readRecord(getAddress(segment));
+    CompletableFuture<StoredRecord> record = service.readRecord(getAddress(segment));
     events.runFor(Duration.ofMillis(50));
-    return new String(record.resultNow().getKey(), UTF_8);
+    return new String(record.resultNow().decompress().getKey(), UTF_8);
   }
 
   private static ColdAddress getAddress(SegmentUsage segment) {

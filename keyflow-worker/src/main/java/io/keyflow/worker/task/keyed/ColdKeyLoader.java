@@ -1,5 +1,6 @@
 package io.keyflow.worker.task.keyed;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
@@ -11,13 +12,19 @@ import io.keyflow.runtime.Tasklet;
 import io.keyflow.state.cold.ColdAddress;
 import io.keyflow.state.cold.ColdRecord;
 import io.keyflow.state.cold.CorruptSegmentException;
+import io.keyflow.state.cold.StoredRecord;
 import io.keyflow.worker.segment.SegmentStore;
 import io.keyflow.worker.shuffle.ChannelReader;
 import io.keyflow.worker.shuffle.RecordBatch;
 import io.keyflow.worker.shuffle.StreamElement;
+import io.keyflow.worker.task.OutputQuota;
 import java.util.ArrayDeque;
-import java.util.HashSet;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.Map;
 import java.util.Queue;
+import java.util.SequencedSet;
 import java.util.Set;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import org.jspecify.annotations.Nullable;
@@ -25,6 +32,9 @@ import org.jspecify.annotations.Nullable;
 /**
  * Makes cold keys hot for one keyed task and epoch (K11). While the operator waits for one key,
  * this also requests those of the queued records and of the due timers, so their reads overlap.
+ *
+ * <p>Invariant: records wait compressed. For each key that the operator has awaited, about {@link
+ * #MAX_AHEAD_CONTENT_BYTES} of others become hot, and none does while offloads are behind.
  *
  * <p>Thread ownership: the keyed task's thread. No method blocks.
  */
@@ -37,11 +47,16 @@ final class ColdKeyLoader {
   /** Keys that are loaded further ahead could be offloaded again before their events run. */
   private static final long MAX_LOOKAHEAD_BYTES = 1 << 20;
 
+  private static final long MAX_AHEAD_CONTENT_BYTES = 4 << 20;
+
+  /** After this time without a stop, the operator no longer needs the records that have arrived. */
+  private static final long MAX_UNUSED_NANOS = SECONDS.toNanos(2);
+
   private static final long RETRY_DELAY_NANOS = MILLISECONDS.toNanos(100);
   private static final long MIN_REPORTED_WAIT_NANOS = SECONDS.toNanos(2);
 
   private record Completion(
-      ColdAddress address, @Nullable ColdRecord record, @Nullable Throwable failure) {}
+      ColdAddress address, @Nullable StoredRecord record, @Nullable Throwable failure) {}
 
   private record Retry(ColdAddress address, long dueNanos) {}
 
@@ -50,9 +65,19 @@ final class ColdKeyLoader {
   private final SegmentStore segments;
   private final Clock clock;
   private final ChannelReader input;
-  private final Set<ColdAddress> requests = new HashSet<>();
+  private final SequencedSet<ColdAddress> requests = new LinkedHashSet<>();
   private final Queue<Completion> completions = new ConcurrentLinkedQueue<>();
   private final Queue<Retry> retries = new ArrayDeque<>();
+
+  /** The records of {@link #requests} that have arrived, but whose keys are still cold. */
+  private final Map<ColdAddress, StoredRecord> arrivedRecords = new HashMap<>();
+
+  /** All that the operator has waited for since {@link #applyRecords}. */
+  private final Set<ColdAddress> awaitedAddresses = new LinkedHashSet<>();
+
+  private long aheadContentBytes;
+  private long lastStopNanos;
+  private boolean isAwaitingOffload;
   private long requestBytes;
   private long stopCount;
   private String lastFailure = "";
@@ -82,6 +107,7 @@ final class ColdKeyLoader {
   void awaitKey(ColdAddress address) {
     stopCount++;
     awaitedKey = awaitedKey == null ? address : awaitedKey;
+    awaitedAddresses.add(address);
     requestKey(address);
   }
 
@@ -92,13 +118,21 @@ final class ColdKeyLoader {
     }
     long nowNanos = clock.getElapsedNanos();
     for (Completion next = completions.poll(); next != null; next = completions.poll()) {
-      Throwable failure = next.record() == null ? next.failure() : tryLoadKey(next.record());
-      if (failure == null) {
-        removeRequest(next.address());
+      if (next.record() != null) {
+        arrivedRecords.put(next.address(), next.record());
       } else {
-        lastFailure = failure.toString();
-        retries.add(new Retry(next.address(), nowNanos + RETRY_DELAY_NANOS));
+        scheduleRetry(next.address(), requireNonNull(next.failure()));
       }
+    }
+    lastStopNanos = awaitedAddresses.isEmpty() ? lastStopNanos : nowNanos;
+    isAwaitingOffload = !arrivedRecords.isEmpty() && task.getSegmentDriver().isOffloadBehind();
+    if (!isAwaitingOffload) {
+      loadArrivedKeys();
+    }
+    awaitedAddresses.clear();
+    if (nowNanos - lastStopNanos >= MAX_UNUSED_NANOS) {
+      arrivedRecords.keySet().forEach(this::removeRequest);
+      arrivedRecords.clear();
     }
     while (!retries.isEmpty() && retries.element().dueNanos() <= nowNanos) {
       // The operator repeats the request if it still needs the key, which may have moved or
@@ -116,6 +150,10 @@ final class ColdKeyLoader {
       return Tasklet.WAIT_FOR_WAKE_UP;
     }
     requestQueuedKeys();
+    if (!arrivedRecords.isEmpty()
+        && !Collections.disjoint(arrivedRecords.keySet(), awaitedAddresses)) {
+      return isAwaitingOffload ? OutputQuota.RETRY_NANOS : Tasklet.RUN_AGAIN;
+    }
     return retries.isEmpty() ? MIN_REPORTED_WAIT_NANOS : RETRY_DELAY_NANOS;
   }
 
@@ -147,16 +185,40 @@ final class ColdKeyLoader {
     }
   }
 
-  /** Returns the failure, if the record does not fit its stub. */
-  private @Nullable CorruptSegmentException tryLoadKey(ColdRecord record) {
+  private void loadArrivedKeys() {
+    for (ColdAddress address : awaitedAddresses) {
+      StoredRecord record = arrivedRecords.remove(address);
+      if (record != null) {
+        aheadContentBytes = 0;
+        loadKey(record);
+      }
+    }
+    // In the order of their use, so that the operator has passed them all at its next stop.
+    while (!requests.isEmpty() && aheadContentBytes < MAX_AHEAD_CONTENT_BYTES) {
+      StoredRecord record = arrivedRecords.remove(requests.getFirst());
+      if (record == null) {
+        return;
+      }
+      loadKey(record);
+    }
+  }
+
+  private void loadKey(StoredRecord stored) {
     try {
+      ColdRecord record = stored.decompress();
       if (operator.getColdKeys().loadKey(record)) {
+        aheadContentBytes += record.getContents().length;
         task.getStatistics().countLoadedKey();
       }
-      return null;
+      removeRequest(stored.getAddress());
     } catch (CorruptSegmentException e) {
-      return e;
+      scheduleRetry(stored.getAddress(), e);
     }
+  }
+
+  private void scheduleRetry(ColdAddress address, Throwable failure) {
+    lastFailure = failure.toString();
+    retries.add(new Retry(address, clock.getElapsedNanos() + RETRY_DELAY_NANOS));
   }
 
   private boolean hasRoom() {
@@ -193,7 +255,9 @@ final class ColdKeyLoader {
 
   private void reportWait() {
     long nowNanos = clock.getElapsedNanos();
-    if (awaitedKey == null || !awaitedKey.equals(previousAwaitedKey)) {
+    if (awaitedKey == null
+        || !awaitedKey.equals(previousAwaitedKey)
+        || arrivedRecords.containsKey(awaitedKey)) {
       waitStartNanos = nowNanos;
       lastFailure = "";
     }

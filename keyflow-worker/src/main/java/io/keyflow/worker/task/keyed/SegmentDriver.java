@@ -147,9 +147,14 @@ final class SegmentDriver {
     }
   }
 
+  /** Returns whether the state grows faster than offloads free it, while those make progress. */
+  boolean isOffloadBehind() {
+    return policy != null && policy.isInputTooFast();
+  }
+
   /** Returns whether the input must wait for offloads, and measures for how long it does. */
   boolean updateInputPause() {
-    boolean isPaused = policy != null && policy.isInputTooFast();
+    boolean isPaused = isOffloadBehind();
     if (isPaused || pauseUpdateNanos != NOT_PAUSED) {
       long nowNanos = clock.getElapsedNanos();
       statistics.addInputPause(nowNanos - Math.min(nowNanos, pauseUpdateNanos));
