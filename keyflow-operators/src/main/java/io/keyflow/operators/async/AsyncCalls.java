@@ -33,12 +33,6 @@ public interface AsyncCalls {
   /** Sets the time up to which all input precedes the events that arrive from now on (T1). */
   void setInputDueMillis(long dueMillis);
 
-  /** Returns the time up to which no input is pending (T1), or {@code Long.MAX_VALUE}. */
-  long getDueLimitMillis();
-
-  /** Returns the same in source time (K6). */
-  long getSourceTimeLimit();
-
   /** Marks the events that are pending now. */
   void markPendingEvents();
 

@@ -133,12 +133,12 @@ public final class CallScheduler<O> implements AsyncCalls {
     return inputDueMillis;
   }
 
-  @Override
+  /** Returns the time up to which no input is pending (T1), or {@code Long.MAX_VALUE}. */
   public long getDueLimitMillis() {
     return dueLimits.getMinimum();
   }
 
-  @Override
+  /** Returns the same in source time (K6). */
   public long getSourceTimeLimit() {
     return sourceTimeLimits.getMinimum();
   }

@@ -56,10 +56,14 @@ public interface HeldEvents {
   long getNextDueNanos();
 
   /**
-   * Returns a processing time after which no held key has begun to fail, or {@code Long.MIN_VALUE}
-   * if none is held.
+   * Returns the processing time up to which no held or pending item precedes later stages' timers
+   * (T1), or {@code Long.MAX_VALUE}. Keys that have failed before {@code minFailureMillis} do not
+   * count.
    */
-  long getLatestFirstFailureMillis();
+  long getDueLimitMillis(long minFailureMillis);
+
+  /** Returns the same in source time (K6), for all keys. */
+  long getSourceTimeLimit();
 
   /** Returns the greatest watermark that may be forwarded without making held output late. */
   long getWatermarkLimit();

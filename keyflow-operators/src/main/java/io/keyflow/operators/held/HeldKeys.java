@@ -61,6 +61,7 @@ public final class HeldKeys<O> implements HeldEvents {
   private final PendingEvents<O> pending;
   private final CallScheduler<O> asyncCalls;
   private final HeldItemRunner<O> runner;
+  private final HeldKeyLimits limits;
 
   /** The key groups that have left since the indexes were built. */
   private final BitSet removedKeyGroups = new BitSet();
@@ -68,7 +69,6 @@ public final class HeldKeys<O> implements HeldEvents {
   private final FailureBurst burst = new FailureBurst();
   private final List<String> abandonedItemIds = new ArrayList<>();
   private List<String> returnedItemIds = List.of();
-  private long latestFirstFailureMillis = Long.MIN_VALUE;
   private boolean areIndexesValid;
   private long nowNanos;
   private @Nullable Call call;
@@ -85,6 +85,7 @@ public final class HeldKeys<O> implements HeldEvents {
     pending = new PendingEvents<>(stage, operator, storage, converter, schedule::markReady);
     asyncCalls = pending.getCalls();
     runner = new HeldItemRunner<>(stage, operator, store, storage, converter, pending);
+    limits = new HeldKeyLimits(pending.isStageAsync());
   }
 
   public void invalidateIndexes() {
@@ -185,6 +186,11 @@ public final class HeldKeys<O> implements HeldEvents {
     }
     storage.countKey(header);
     storage.getInputTimes().retainPresentTime();
+    limits.putKey(
+        key,
+        header,
+        item instanceof HeldItem.Event event ? event : null,
+        header.firstFailureMillis);
   }
 
   /** Indexes and schedules up to {@code maxCount} keys of a {@link FailureBurst}. */
@@ -237,17 +243,20 @@ public final class HeldKeys<O> implements HeldEvents {
         header.failureCount > 0 ? header.failedTimer : storage.findDueTimer(key, nextEvent);
     item = item == null ? nextEvent : item;
     if (item == null) {
-      storage.removeKey(key, header);
+      releaseKey(key, header);
       return Outcome.PROGRESS;
     }
     if (header.isFailedItemRejected) {
       runner.writeRejection(key, header, item);
       return resolveItem(key, header, item);
     }
-    if (isStageAsync()
-        && item instanceof HeldItem.Event event
-        && !pending.pollFirstCall(key, header, event)) {
-      return Outcome.PROGRESS;
+    if (isStageAsync() && item instanceof HeldItem.Event event) {
+      if (header.failureCount == 0) {
+        limits.removeKey(key); // The request of the call sets the key's limits.
+      }
+      if (!pending.pollFirstCall(key, header, event)) {
+        return Outcome.PROGRESS;
+      }
     }
     if (operator.tryLoadKey(key)) {
       Call started = new Call(key, header, item);
@@ -277,11 +286,15 @@ public final class HeldKeys<O> implements HeldEvents {
   }
 
   @Override
-  public long getLatestFirstFailureMillis() {
+  public long getDueLimitMillis(long minFailureMillis) {
     rebuildIndexesIfInvalid();
-    return storage.getKeyCount() == storage.getDeferredKeyCount()
-        ? Long.MIN_VALUE
-        : latestFirstFailureMillis;
+    return Math.min(asyncCalls.getDueLimitMillis(), limits.getDueLimitMillis(minFailureMillis));
+  }
+
+  @Override
+  public long getSourceTimeLimit() {
+    rebuildIndexesIfInvalid();
+    return Math.min(asyncCalls.getSourceTimeLimit(), limits.getSourceTimeLimit());
   }
 
   @Override
@@ -461,8 +474,22 @@ public final class HeldKeys<O> implements HeldEvents {
     scheduleRetry(key, header);
     if (header.failureCount == 1) {
       keysByFailedItemId.put(header.id, key);
+      recordLimits(key, header);
     }
     return Outcome.FAILURE;
+  }
+
+  private void recordLimits(GroupedKey key, HeldKey header) {
+    limits.putKey(
+        key,
+        header,
+        storage.readFirstEvent(key, header),
+        header.failureCount > 0 ? header.firstFailureMillis : Long.MAX_VALUE);
+  }
+
+  private void releaseKey(GroupedKey key, HeldKey header) {
+    storage.removeKey(key, header);
+    limits.removeKey(key);
   }
 
   /** Schedules the retry after a failure, and stores the header. */
@@ -491,7 +518,7 @@ public final class HeldKeys<O> implements HeldEvents {
     header.clearFailedItem();
     if (isStageAsync()) {
       if (header.getEventCount() == 0 && storage.findDueTimer(key, null) == null) {
-        storage.removeKey(key, header);
+        releaseKey(key, header);
         return Outcome.PROGRESS;
       }
       storage.resumeDeferral(header);
@@ -505,7 +532,6 @@ public final class HeldKeys<O> implements HeldEvents {
     if (header.failureCount == 0) {
       header.id = converter.computeId(key, item);
       header.firstFailureMillis = operator.getProcessingTime();
-      latestFirstFailureMillis = Math.max(latestFirstFailureMillis, header.firstFailureMillis);
       header.failedTimer = item instanceof HeldItem.Timer timer ? timer : null;
       var metadata = new RecordMetadata();
       if (item instanceof HeldItem.Event event) {
@@ -544,13 +570,15 @@ public final class HeldKeys<O> implements HeldEvents {
     schedule.clear();
     burst.clearKeys();
     keysByFailedItemId.clear();
-    latestFirstFailureMillis = Long.MIN_VALUE;
+    limits.clear();
     storage.scanKeys(
         (key, header) -> {
           if (header.failureCount > 0) {
             keysByFailedItemId.put(header.id, key);
           }
-          latestFirstFailureMillis = Math.max(latestFirstFailureMillis, header.firstFailureMillis);
+          if (header.failureCount > 0 || !isStageAsync() || header.getEventCount() == 0) {
+            recordLimits(key, header);
+          }
           boolean isDue =
               (areExceptionsDue && header.failureKind == HeldKey.FailureKind.EXCEPTION)
                   || !header.jobFingerprint.equals(jobFingerprint);

@@ -294,7 +294,9 @@ public record RandomSimulation(long seed, int workerCount) {
     settings.put("checkpoint.backups", Boolean.toString(seed % 5 != 4));
     settings.put("checkpoint.backup-count", seed % 19 < 7 ? "2" : "1");
     settings.put("source.serve-while-behind", Boolean.toString(seed % 2 == 1));
-    settings.put("source.max-timer-delay", seed % 17 < 2 ? "3s" : "30s");
+    if (seed % 17 < 2) {
+      settings.put("source.max-timer-delay", "3s");
+    }
     if (seed % 13 < 3) {
       settings.put("cluster.coordinators", ClusterSpec.FIVE_COORDINATORS);
     }

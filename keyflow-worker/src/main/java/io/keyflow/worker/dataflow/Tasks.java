@@ -192,7 +192,7 @@ record Tasks(List<List<SourceTask<?>>> sources, List<List<KeyedTask<?>>> stages)
         settings.keyedTaskCount(),
         settings.shuffle(),
         settings.failures(),
-        settings.source().maxTimerDelay(),
+        settings.source().resolveMaxTimerDelay(),
         environment.getClock(),
         tables,
         segments,

@@ -261,7 +261,7 @@ public final class MemoryQuota {
         WaitCondition.newBuilder()
             .setKind(WaitCondition.Kind.KIND_MEMORY_FULL)
             .setMessage(
-                "Input is paused, because %s. Queries, checkpoints, timers and TTL continue. Add a worker with memory of its own, or raise %s."
+                "Input is paused, because %s. Queries, checkpoints and this worker's timers continue, and the TTL waits for the input. Add a worker with memory of its own, or raise %s."
                     .formatted(usage, limits.origin()))
             .build());
   }

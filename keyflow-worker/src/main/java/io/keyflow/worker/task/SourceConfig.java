@@ -5,6 +5,8 @@ import static io.keyflow.runtime.config.ConfigException.checkSetting;
 import io.keyflow.runtime.config.ByteSize;
 import io.keyflow.runtime.config.Setting;
 import java.time.Duration;
+import java.time.temporal.ChronoUnit;
+import java.util.Optional;
 
 /** The {@code source} section. */
 public record SourceConfig(
@@ -53,10 +55,9 @@ public record SourceConfig(
                 "When a partition's event time jumps ahead, its watermark follows only if no record returns to the earlier time for this long.")
         Duration timeJumpDelay,
     @Setting(
-            defaultValue = "30s",
             description =
-                "After an interruption or a lag of over 1 s, processing-time timers wait for the input. They wait this long for a partition that does not advance, or for a held key of an earlier stage.")
-        Duration maxTimerDelay,
+                "After an interruption or a lag of over 1 s, processing-time timers wait for the input. They wait this long for a partition that does not advance, or for a held key of an earlier stage, and can then precede an event that was in time. By default, they wait without a limit.")
+        Optional<Duration> maxTimerDelay,
     @Setting(
             defaultValue = "256MiB",
             description =
@@ -67,6 +68,8 @@ public record SourceConfig(
             description =
                 "A worker processes no input while its copy of a reference table has not been confirmed current for this long.")
         Duration maxTableLag) {
+  public static final Duration UNLIMITED_TIMER_DELAY = ChronoUnit.FOREVER.getDuration();
+
   private static final long MAX_RECORD_SIZE_LIMIT_BYTES = 8 << 20;
 
   /** Held records are part of a Raft log entry, which Ratis limits to 4 MiB. */
@@ -87,13 +90,19 @@ public record SourceConfig(
         "1B to 8MiB");
     checkSetting(
         timeJumpDelay.isPositive(), "source.time-jump-delay", timeJumpDelay, "a positive duration");
-    checkSetting(
-        maxTimerDelay.toSeconds() >= 1, "source.max-timer-delay", maxTimerDelay, "at least 1s");
+    maxTimerDelay.ifPresent(
+        delay ->
+            checkSetting(delay.toSeconds() >= 1, "source.max-timer-delay", delay, "at least 1s"));
     checkSetting(catchUpLag.isPositive(), "source.catch-up-lag", catchUpLag, "a positive duration");
     checkSetting(
         watermarkInterval.isPositive(),
         "source.watermark-interval",
         watermarkInterval,
         "a positive duration");
+  }
+
+  /** Returns {@link #maxTimerDelay}, or {@link #UNLIMITED_TIMER_DELAY} if it is not set. */
+  public Duration resolveMaxTimerDelay() {
+    return maxTimerDelay.orElse(UNLIMITED_TIMER_DELAY);
   }
 }

@@ -8,15 +8,18 @@ import io.keyflow.api.JobBuilder;
 import io.keyflow.api.function.KeyedContext;
 import io.keyflow.api.function.KeyedFunction;
 import io.keyflow.api.time.TimeDomain;
+import io.keyflow.testsupport.ExpectedFailure;
 import io.keyflow.worker.dataflow.CountingJob.Event;
 import io.keyflow.worker.memory.WorkerMemory;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /**
@@ -31,12 +34,21 @@ class DataflowTimerRecoveryTest {
   private static final long WITHOUT_STATE = -1;
 
   private TestCluster cluster = new TestCluster(2, 1);
+  private final Map<String, String> settings = new HashMap<>(Map.of("shuffle.buffer-size", "4KiB"));
   private boolean isFirstStageFailing;
+  private boolean isSourceFunctionFailing;
   private Duration callCost = Duration.ZERO;
 
   /** Stage 0 forwards an event, at once or in a timer. Stage 1 sets or deletes a timeout. */
   private void defineJob(JobBuilder job) {
     readEvents(job)
+        .map(
+            event -> {
+              if (isSourceFunctionFailing && event.second().equals("delete")) {
+                throw new IllegalStateException("injected");
+              }
+              return event;
+            })
         .keyBy(Event.class, Event::key)
         .process(
             "first",
@@ -108,6 +120,7 @@ class DataflowTimerRecoveryTest {
 
   @Test
   void waitsForABacklogThatTakesLongerThanTheMaximumDelay() {
+    limitTimerDelay();
     long deadline = startJobWithTimers();
     callCost = Duration.ofMillis(10);
     cluster.source.setPollSize(50, true);
@@ -164,12 +177,9 @@ class DataflowTimerRecoveryTest {
   @ParameterizedTest
   @ValueSource(strings = {"stalled split", "failing source", "held key"})
   void delaysTimersForABoundedTimeThatTheStatusNames(String fault) {
+    limitTimerDelay();
     long deadline = startJobWithTimers();
-    switch (fault) {
-      case "stalled split" -> cluster.source.stallSplit(1);
-      case "failing source" -> cluster.source.setFailure(new IOException("no broker"));
-      default -> isFirstStageFailing = true;
-    }
+    injectFault(fault);
     appendEvent(1, KEY, "delete", deadline);
 
     cluster.startAttempt(cluster.workers.reversed());
@@ -195,6 +205,7 @@ class DataflowTimerRecoveryTest {
   @ParameterizedTest
   @ValueSource(strings = {"stalled split", "held key"})
   void continuesTheDelayInAHandoff(String fault) {
+    limitTimerDelay();
     long deadline = startJobWithTimers();
     if (fault.equals("held key")) {
       isFirstStageFailing = true;
@@ -225,20 +236,92 @@ class DataflowTimerRecoveryTest {
     assertThat(readTimeouts()).containsExactly(WITH_STATE, WITH_STATE);
   }
 
-  @Test
-  void firesTimersOnTimeBehindAKeyThatFailsAfterTheCatchUp() {
+  @ParameterizedTest
+  @CsvSource({
+    "stalled split, none",
+    "stalled split, recovery",
+    "failing source, none",
+    "failing source, recovery",
+    "held key, none",
+    "held key, recovery",
+    "held key, handoff",
+    "held record, none",
+    "held record, recovery"
+  })
+  void neitherFiresATimerNorExpiresAKeyBeforeAnEventThatWasInTime(String fault, String change) {
+    settings.put("source.max-held-size", "1MiB");
     long deadline = startJobWithTimers();
-    isFirstStageFailing = true;
-    appendEvent(1, KEY, "other", 0);
+    injectFault(fault);
+    appendEvent(1, KEY, "delete", deadline);
+    for (int index = 0; index < 20; index++) {
+      appendEvent(1, OTHER_KEY, "other", 0);
+    }
+    runForSeconds(15);
+    switch (change) {
+      case "recovery" -> cluster.startAttempt(cluster.workers.reversed());
+      case "handoff" -> new TestHandoff(cluster, cluster.workers.getLast()).switchOwnership();
+      default -> {}
+    }
 
-    cluster.advanceMillis(deadline + 20 - cluster.events.getWallMillis());
+    runForSeconds(TTL_SECONDS);
+    assertThat(readTimeouts()).containsExactly(1L, 1L);
+    assertThat(describeWaits()).contains("timers of stage 'timeouts' wait", "until it continues");
 
+    removeFaults();
+    runForSeconds(70);
+    assertThat(readTimeouts()).containsExactly(0L, WITH_STATE);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"held key", "held record"})
+  void keepsAKeyWhoseNextEventIsHeldBeforeItsStage(String fault) {
+    limitTimerDelay();
+    settings.put("source.max-held-size", "1MiB");
+    startJobWithTimers();
+    runForSeconds(6);
+    injectFault(fault);
+    appendEvent(1, KEY, "delete", 0);
+    for (int index = 0; index < 20; index++) {
+      appendEvent(1, OTHER_KEY, "other", 0);
+    }
+
+    runForSeconds(TTL_SECONDS + 10);
     assertThat(readTimeouts()).containsExactly(WITH_STATE, WITH_STATE);
+
+    removeFaults();
+    runForSeconds(70);
+    assertThat(readTimeouts()).containsExactly(0L, 0L);
+  }
+
+  @Test
+  void awaitsAnEventBehindAFullWorkerForLongerThanTheMaximumDelay() {
+    limitTimerDelay();
+    long deadline = startJobWithTimers();
+    TestWorker full =
+        cluster.workers.stream()
+            .filter(worker -> worker.readCount(1, KEY) == 0)
+            .findFirst()
+            .orElseThrow();
+    TestCluster.KEYS.forEach(key -> appendEvent(0, key, "set", deadline + 1_000_000));
+    cluster.advanceMillis(300);
+    cluster.takeCheckpoint();
+    full.memory.limits = WorkerMemory.ofStateCapacity(1).getLimits();
+    cluster.startAttempt(cluster.workers);
+    runForSeconds(1);
+    assertThat(describeWaits()).contains("Input is paused");
+    appendEvent(1, KEY, "delete", deadline);
+
+    runForSeconds(2 * MAX_DELAY_SECONDS);
+    setStateCapacity(1L << 30);
+    runForSeconds(2);
+
+    assertThat(cluster.readCount(1, KEY)).isEqualTo(1);
   }
 
   @ParameterizedTest
   @ValueSource(strings = {"delete", "delete-later"})
   void waitsForTheInputAfterAPauseWithoutARecovery(String operation) {
+    limitTimerDelay();
     long deadline = startJobWithTimers();
     appendEvent(1, KEY, operation, deadline);
 
@@ -250,6 +333,7 @@ class DataflowTimerRecoveryTest {
 
   @Test
   void waitsForTheInputInAnOutageOfTheSourceWithoutARecovery() {
+    limitTimerDelay();
     long deadline = startJobWithTimers();
     cluster.source.setFailure(new IOException("no broker"));
     appendEvent(1, KEY, "delete", deadline);
@@ -276,28 +360,72 @@ class DataflowTimerRecoveryTest {
   }
 
   @Test
-  void firesTimersAndExpiresKeysWhileTheStateIsFull() {
-    startJobWithTimers();
-    cluster.workers.forEach(
-        worker -> worker.memory.limits = WorkerMemory.ofStateCapacity(1).getLimits());
+  void firesTimersButExpiresNoKeyWhileTheStateIsFull() {
+    long deadline = startJobWithTimers();
+    setStateCapacity(1);
     cluster.startAttempt(cluster.workers);
+    runForSeconds(6);
+    assertThat(readTimeouts()).containsExactly(WITH_STATE, WITH_STATE);
+    appendEvent(1, KEY, "other", deadline);
 
-    runForSeconds(6);
+    runForSeconds(2 * TTL_SECONDS);
     assertThat(readTimeouts()).containsExactly(WITH_STATE, WITH_STATE);
-    runForSeconds(TTL_SECONDS - 4);
-    assertThat(readTimeouts()).containsExactly(WITH_STATE, WITH_STATE);
-    runForSeconds(6);
+
+    setStateCapacity(1L << 30);
+    runForSeconds(3);
     assertThat(readTimeouts()).containsExactly(0L, 0L);
+  }
+
+  @Test
+  @ExpectedFailure(bug = "full-worker-fires-timers", message = "expected: 1L")
+  void firesNoTimerBeforeAnEventThatWaitsForItsWorkersMemory() {
+    long deadline = startJobWithTimers();
+    setStateCapacity(1);
+    cluster.startAttempt(cluster.workers);
+    runForSeconds(1);
+    assertThat(describeWaits()).contains("Input is paused");
+    appendEvent(1, KEY, "delete", deadline);
+
+    runForSeconds(10);
+    setStateCapacity(1L << 30);
+    runForSeconds(2);
+
+    assertThat(cluster.readCount(1, KEY)).isEqualTo(1L);
   }
 
   /** Saves a timeout of each key, and returns their timestamp, which is 4 s ahead. */
   private long startJobWithTimers() {
-    cluster.startJob(this::defineJob, 3, Map.of("shuffle.buffer-size", "4KiB"));
+    cluster.startJob(this::defineJob, 3, settings);
     long deadline = cluster.events.getWallMillis() + 5000;
     appendEvent(0, KEY, "set", deadline);
     appendEvent(0, OTHER_KEY, "set", deadline);
     runForSeconds(1);
     return deadline;
+  }
+
+  private void limitTimerDelay() {
+    settings.put("source.max-timer-delay", MAX_DELAY_SECONDS + "s");
+  }
+
+  private void injectFault(String fault) {
+    switch (fault) {
+      case "stalled split" -> cluster.source.stallSplit(1);
+      case "failing source" -> cluster.source.setFailure(new IOException("no broker"));
+      case "held record" -> isSourceFunctionFailing = true;
+      default -> isFirstStageFailing = true;
+    }
+  }
+
+  private void removeFaults() {
+    cluster.source.resumeSplit(1);
+    cluster.source.setFailure(null);
+    isSourceFunctionFailing = false;
+    isFirstStageFailing = false;
+  }
+
+  private void setStateCapacity(long capacityBytes) {
+    cluster.workers.forEach(
+        worker -> worker.memory.limits = WorkerMemory.ofStateCapacity(capacityBytes).getLimits());
   }
 
   private List<Long> readTimeouts() {

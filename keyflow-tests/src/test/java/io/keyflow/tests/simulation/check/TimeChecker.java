@@ -95,7 +95,7 @@ public final class TimeChecker {
     return histories.values().stream().anyMatch(history -> !history.timerEventsBySplit.isEmpty());
   }
 
-  /** The event's key may be held from now on, and a later stage's TTL does not wait for it. */
+  /** The event's key may be held from now on, which starts the maximum delay of timers. */
   public void recordFailedCall(InputEvent event) {
     firstFailureMillisByKey.putIfAbsent(event.key(), events.getWallMillis());
   }
@@ -190,9 +190,7 @@ public final class TimeChecker {
               + (long) (TIME_TO_LIVE.toMillis() * MIN_CLOCK_RATE_RATIO)
               - TOLERANCE_MILLIS;
       events.checkInvariant(
-          event.timeMillis() >= minExpiryMillis
-              || mayBeHeldAtSource(event)
-              || firstFailureMillisByKey.containsKey(event.key()),
+          event.timeMillis() >= minExpiryMillis,
           () ->
               "K6: the key of %s has expired, although it was written at %d"
                   .formatted(call, history.lastWriteMillis));
@@ -224,28 +222,23 @@ public final class TimeChecker {
           () -> "T2: %s precedes its timestamp %d".formatted(call, deadline));
     }
     long startMillis = findAttemptStartMillis(call);
-    // Without a new attempt, timers wait for no held key, and no split stalls for 30 s in these
-    // runs.
     long awaitedMillis =
-        firstFailureMillisByKey.containsKey(event.key())
-                || hasClockStopped
-                || maxTimerDelay.toSeconds() < 30
-                || !isClusterTimeTrue()
+        hasClockStopped || maxTimerDelay.toSeconds() < 30 || !isClusterTimeTrue()
             ? startMillis
             : Math.max(startMillis, call.callMillis() - MAX_OVERTAKEN_MILLIS);
+    // A held source record is applied after those that follow it, so they do not delete its timer.
     if (mayBeHeldAtSource(event)
         || call.callMillis()
                 - Math.min(
                     startMillis, firstFailureMillisByKey.getOrDefault(event.key(), startMillis))
-            >= maxTimerDelay.toMillis() * MIN_CLOCK_RATE_RATIO - TOLERANCE_MILLIS) {
+            >= maxTimerDelay.toSeconds() * 1000.0 * MIN_CLOCK_RATE_RATIO - TOLERANCE_MILLIS) {
       return;
     }
     for (InputEvent later : producer.listEvents(event.key())) {
       events.checkInvariant(
           later.split() != event.split()
               || later.offset() <= event.offset()
-              || later.timeMillis() >= Math.min(deadline, awaitedMillis)
-              || mayBeHeldAtSource(later),
+              || later.timeMillis() >= Math.min(deadline, awaitedMillis),
           () ->
               "T1: %s precedes %s, which deletes the timer and precedes %d"
                   .formatted(call, later, awaitedMillis));

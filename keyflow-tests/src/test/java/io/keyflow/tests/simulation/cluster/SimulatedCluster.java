@@ -91,7 +91,7 @@ public final class SimulatedCluster implements AutoCloseable {
     IntStream.range(0, spec.splitCount()).forEach(_ -> source.addSplit());
     producer =
         new InputProducer(events, source, spec.job(), spec.getKeyGroupCount(), spec.getKeyCount());
-    timeChecker = new TimeChecker(events, producer, sections.source().maxTimerDelay());
+    timeChecker = new TimeChecker(events, producer, sections.source().resolveMaxTimerDelay());
     producer.getCallService().setLastAttemptListener(timeChecker::recordFailedCall);
     auditSink = new SimulatedSink(events);
     deploymentChecker = new DeploymentChecker(events, producer, auditSink);

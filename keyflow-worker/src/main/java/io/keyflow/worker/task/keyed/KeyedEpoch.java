@@ -3,6 +3,7 @@ package io.keyflow.worker.task.keyed;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.keyflow.api.graph.AsyncMapping;
+import io.keyflow.api.graph.StageInput;
 import io.keyflow.operators.KeyedOperator;
 import io.keyflow.operators.async.AsyncCalls;
 import io.keyflow.operators.held.HeldEvents;
@@ -76,6 +77,7 @@ final class KeyedEpoch<O> {
   private final ReplayTracker replayTracker;
   private final IndexDriver indexDriver;
   private final OffsetRelay offsetRelay;
+  private final boolean followsStage;
   private Watermark inputWatermark = Progress.INITIAL.eventTime();
   private boolean isOutputIdle;
   private long readUpToNanos = Progress.UNKNOWN_TIME;
@@ -100,6 +102,11 @@ final class KeyedEpoch<O> {
     this.epoch = plan.epoch();
     this.input = plan.input();
     this.output = output;
+    followsStage =
+        definition.stage().servedIndex() != null
+            || definition.stage().inputs().stream()
+                .map(StageInput::origins)
+                .anyMatch(origins -> !origins.sourceNames().containsAll(origins.nodeNames()));
     if (epoch.isRecovery()) {
       definition.tables().requireCommittedRows();
     }
@@ -111,7 +118,7 @@ final class KeyedEpoch<O> {
     timerDriver = new TimerDriver(operator, coldKeyLoader, clock);
     heldEventDriver = schedules.heldEventDriver();
     watermarkGate = schedules.watermarkGate();
-    timerGate = new TimerGate(definition.maxTimerDelay());
+    timerGate = new TimerGate();
     clocks = new StageClocks(definition, operator, plan, timerGate);
     replayTracker = task.getReplayTracker();
     offsetRelay = new OffsetRelay(plan, task.getAppliedOffsets(), heldEvents, clock);
@@ -241,7 +248,7 @@ final class KeyedEpoch<O> {
       }
     }
     timerWaits.recordInputWait(clocks.isTimerWaitingForInput(), clock.getElapsedNanos());
-    forwardProgress(areTimersPaused || !areTablesCurrent);
+    forwardProgress();
     switch (input.peekElement()) {
       case null -> {
         if (!areTablesCurrent) {
@@ -356,14 +363,7 @@ final class KeyedEpoch<O> {
     input.consumeElement();
     long startNanos = clock.getElapsedNanos();
     Barrier forwarded = clocks.recordBarrier(barrier);
-    if (barrier.sourceTimeMillis() != Long.MIN_VALUE) {
-      // Source time trails the time up to which the input has been read by the validity of an end.
-      statistics.setBarrierLagMillis(
-          epoch.jobClock().convertToJobMillis(startNanos)
-              - barrier.sourceTimeMillis()
-              - SplitLag.END_VALIDITY_NANOS / 1_000_000);
-    }
-
+    recordBarrierLag(barrier, epoch.jobClock().convertToJobMillis(startNanos));
     var outputs = output.writeBarrier(forwarded);
     StageWatermark barrierClocks = indexDriver.recordFills(clocks.getSavedClocks());
     BackupCapture.Capture capture = task.prepareSnapshot(barrier);
@@ -392,6 +392,20 @@ final class KeyedEpoch<O> {
     clocks.applySourceTime();
     replayTracker.recordSourceTime(barrierClocks.getSourceTimeMillis());
     task.afterSnapshot(barrier.checkpointId(), barrierClocks);
+  }
+
+  /**
+   * A recovery does not wait for held keys, which hold back the source time of later stages. There,
+   * only the barrier's own delay counts, once the replay marker has arrived.
+   */
+  private void recordBarrierLag(Barrier barrier, long jobMillis) {
+    if (!followsStage && barrier.sourceTimeMillis() != Long.MIN_VALUE) {
+      // Source time trails the time up to which the input has been read by the validity of an end.
+      statistics.setBarrierLagMillis(
+          jobMillis - barrier.sourceTimeMillis() - SplitLag.END_VALIDITY_NANOS / 1_000_000);
+    } else if (followsStage && isInputReplayed && barrier.jobTimeMillis() != Long.MIN_VALUE) {
+      statistics.setBarrierLagMillis(jobMillis - barrier.jobTimeMillis());
+    }
   }
 
   private void applyProgress(Progress progress) {
@@ -440,7 +454,7 @@ final class KeyedEpoch<O> {
     }
   }
 
-  private void forwardProgress(boolean areTimersPaused) {
+  private void forwardProgress() {
     boolean hasCaughtUp = isInputCaughtUp && !heldEvents.hasDeferredKeys();
     if (hasCaughtUp && !asyncCalls.hasMarkedEvents() && replayTracker.tryFinishReplay(clocks)) {
       isProgressPending = true;
@@ -458,12 +472,7 @@ final class KeyedEpoch<O> {
         isIdle
             ? Math.min(inputWatermark.timerLimitMillis(), clocks.getTimerLimitMillis())
             : Watermark.NO_TIMER_LIMIT;
-    long dueMillis =
-        timerGate.computeOutputMillis(
-            operator.getNextProcessingTimerMillis(),
-            hasBlockedCalls(areTimersPaused),
-            asyncCalls.getDueLimitMillis(),
-            clock.getElapsedNanos());
+    long dueMillis = computeOutputDueMillis();
     long endMillis = getOutputEndMillis();
     if (!isProgressPending
         && endMillis == forwardedEndMillis
@@ -530,15 +539,17 @@ final class KeyedEpoch<O> {
   }
 
   /**
-   * Returns whether later stages' timers wait for calls of this task. They do not for a key that
-   * has failed for long (T1).
+   * Later stages' processing-time timers wait for this task's timers, pending calls and held keys.
+   * Only {@code source.max-timer-delay} ends the wait for a key that keeps failing (T1).
    */
-  private boolean hasBlockedCalls(boolean areTimersPaused) {
-    long nowMillis = clocks.getProcessingMillis();
-    return heldEvents.getLatestFirstFailureMillis()
-            > nowMillis - MILLISECONDS.convert(definition.maxTimerDelay())
-        || heldEvents.getNextDueNanos() <= clock.getElapsedNanos()
-        || clocks.getTimerLimitMillis() < clocks.getDueEventMillis()
-        || (areTimersPaused && operator.getNextProcessingTimerMillis() <= nowMillis);
+  private long computeOutputDueMillis() {
+    return Math.min(
+        timerGate.computeOutputMillis(
+            operator.getNextProcessingTimerMillis(),
+            clocks.getTimerLimitMillis(),
+            clocks.getDueEventMillis()),
+        heldEvents.getDueLimitMillis(
+            Math.max(0, clocks.getProcessingMillis())
+                - MILLISECONDS.convert(definition.maxTimerDelay())));
   }
 }

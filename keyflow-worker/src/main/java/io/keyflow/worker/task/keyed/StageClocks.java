@@ -38,9 +38,6 @@ final class StageClocks {
    */
   private static final long MIN_BACKWARD_STEP_MILLIS = 1000;
 
-  /** At the memory limit, each barrier expires at least the keys of this fraction of the TTL. */
-  private static final int EXPIRY_STEPS_PER_TTL = 64;
-
   /** A barrier's source time, with the times up to which timers were due at its arrival. */
   private record PendingSourceTime(
       long sourceMillis, long watermarkMillis, long processingMillis) {}
@@ -62,11 +59,9 @@ final class StageClocks {
   /** The restored limits of this task's key groups, until it has fired their overdue timers. */
   private final List<ExpiryLimit> expiryLimits = new ArrayList<>();
 
-  private long firstJobMillis = JobClock.UNKNOWN_TIME;
   private long forwardedSourceMillis = Long.MIN_VALUE;
   private long processingMillis;
   private long dueMillis = Long.MIN_VALUE;
-  private boolean isStateFull;
   private @Nullable PendingSourceTime pending;
 
   /** Continues the clocks of {@code plan} in {@code operator}, which has the plan's key groups. */
@@ -104,11 +99,10 @@ final class StageClocks {
   /**
    * Must precede the calls of each step.
    *
-   * @param newIsStateFull whether input is paused until this worker's state shrinks. Timers and TTL
-   *     then do not wait for the input, which waits for them
+   * @param isStateFull whether input is paused until this worker's state shrinks. Timers then do
+   *     not wait for the input, which waits for them
    */
-  void advanceToPresent(boolean newIsStateFull) {
-    isStateFull = newIsStateFull;
+  void advanceToPresent(boolean isStateFull) {
     long clusterMillis = clock.getClusterMillis();
     if (clusterMillis > processingMillis
         || clusterMillis <= processingMillis - MIN_BACKWARD_STEP_MILLIS) {
@@ -117,9 +111,7 @@ final class StageClocks {
     dueMillis = isStateFull ? processingMillis : timerGate.advanceDueMillis(processingMillis);
     operator.advanceProcessingTime(processingMillis, dueMillis);
     long nowNanos = clock.getElapsedNanos();
-    long jobMillis = jobClock.convertToJobMillis(nowNanos);
-    firstJobMillis = firstJobMillis == JobClock.UNKNOWN_TIME ? jobMillis : firstJobMillis;
-    operator.advanceJobTime(jobMillis);
+    operator.advanceJobTime(jobClock.convertToJobMillis(nowNanos));
     operator.getHeldEvents().advanceTime(nowNanos);
   }
 
@@ -180,9 +172,7 @@ final class StageClocks {
     if (barrier.jobTimeMillis() > previousJobMillis) {
       saved.setJobTimeMillis(barrier.jobTimeMillis());
     }
-    long admittedMillis =
-        admitSourceTime(
-            Math.max(barrier.sourceTimeMillis(), selectForcedSourceTime(previousJobMillis)));
+    long admittedMillis = admitSourceTime(barrier.sourceTimeMillis());
     // A leaving worker's barrier lacks the other workers' input, so its time is not the stage's.
     if (!keyGroups.isEmpty()) {
       saved.setSourceTimeMillis(Math.max(saved.getSourceTimeMillis(), admittedMillis));
@@ -194,8 +184,7 @@ final class StageClocks {
     }
     recordExpiryLimits();
     recordDelayedCalls();
-    long limitMillis =
-        Math.min(admittedMillis, operator.getHeldEvents().getAsyncCalls().getSourceTimeLimit());
+    long limitMillis = Math.min(admittedMillis, operator.getHeldEvents().getSourceTimeLimit());
     // It never decreases, so a later task that skips a barrier does not stay behind the others.
     forwardedSourceMillis =
         Math.max(forwardedSourceMillis, Math.min(barrier.sourceTimeMillis(), limitMillis));
@@ -224,25 +213,6 @@ final class StageClocks {
     saved.setSourceTimeMillis(
         Math.max(saved.getSourceTimeMillis(), Math.min(earlierMillis, restoredJobMillis)));
     applySourceTime();
-  }
-
-  /**
-   * Returns the source time that a full state needs, or {@code Long.MIN_VALUE}. It rises in steps,
-   * so that the oldest keys expire first, and never beyond the job time.
-   */
-  private long selectForcedSourceTime(long previousJobMillis) {
-    if (!isStateFull || timeToLive == null || previousJobMillis == JobClock.UNKNOWN_TIME) {
-      return Long.MIN_VALUE;
-    }
-    long startMillis =
-        saved.getSourceTimeMillis() == Long.MIN_VALUE
-            ? firstJobMillis
-            : saved.getSourceTimeMillis();
-    long stepMillis =
-        Math.max(
-            saved.getJobTimeMillis() - previousJobMillis,
-            MILLISECONDS.convert(timeToLive) / EXPIRY_STEPS_PER_TTL);
-    return Math.min(saved.getJobTimeMillis(), startMillis + stepMillis);
   }
 
   /**

@@ -1,9 +1,6 @@
 package io.keyflow.worker.task.keyed;
 
-import static java.util.concurrent.TimeUnit.NANOSECONDS;
-
 import io.keyflow.worker.shuffle.Progress;
-import java.time.Duration;
 
 /**
  * Keeps a task's processing-time timers behind its input, from the start of an epoch or a lag of
@@ -17,22 +14,17 @@ final class TimerGate {
   private static final long MAX_CAUGHT_UP_LAG_MILLIS = 500;
 
   private static final long MAX_OPEN_LAG_MILLIS = 1000;
-  private static final long NOT_BLOCKED = Long.MAX_VALUE;
 
-  private final long maxDelayNanos;
   private long inputMillis = Progress.UNKNOWN_TIME;
   private long openingMillis = Long.MAX_VALUE;
   private boolean isOpen;
 
-  /** Whether an asynchronous call for the input of a catch-up was pending in the previous step. */
-  private boolean hadCatchUpCalls;
+  /** The time of the input whose watermark has no due event-time timer left. */
+  private long firedInputMillis = Progress.UNKNOWN_TIME;
 
-  private long outputMillis = Progress.UNKNOWN_TIME;
-  private long blockedSinceNanos = NOT_BLOCKED;
-
-  TimerGate(Duration maxDelay) {
-    maxDelayNanos = NANOSECONDS.convert(maxDelay);
-  }
+  // The input that becomes the fired one when the timers up to its watermark have fired.
+  private long pendingInputMillis = Progress.UNKNOWN_TIME;
+  private long pendingWatermarkMillis = Long.MIN_VALUE;
 
   /** Records a {@link Progress#dueMillis} of the task's input. */
   void advanceInput(long newInputMillis, long nowMillis) {
@@ -56,26 +48,21 @@ final class TimerGate {
    * Returns the {@link Progress#dueMillis} for later stages, which precedes the output of this
    * task's remaining timers.
    *
-   * @param isBlocked whether the task has calls that it cannot make now, such as held events. If
-   *     that begins while it catches up, later stages wait for at most the maximum delay
-   * @param callLimitMillis the time up to which no input awaits an asynchronous call
+   * @param nextTimerMillis the first processing-time timer, or {@code Long.MAX_VALUE}
+   * @param firedMillis the watermark up to which all event-time timers have fired
    */
-  long computeOutputMillis(
-      long nextTimerMillis, boolean isBlocked, long callLimitMillis, long nowNanos) {
-    if (!isBlocked) {
-      blockedSinceNanos = NOT_BLOCKED;
-      outputMillis =
-          nextTimerMillis > inputMillis || nextTimerMillis == Long.MAX_VALUE
-              ? inputMillis
-              : Math.max(nextTimerMillis, Long.MIN_VALUE + 1) - 1;
-    } else if (isOpen && !hadCatchUpCalls && blockedSinceNanos == NOT_BLOCKED) {
-      outputMillis = inputMillis;
-    } else {
-      blockedSinceNanos = Math.min(blockedSinceNanos, nowNanos);
-      outputMillis = nowNanos - blockedSinceNanos >= maxDelayNanos ? inputMillis : outputMillis;
+  long computeOutputMillis(long nextTimerMillis, long firedMillis, long watermarkMillis) {
+    if (firedMillis >= watermarkMillis) {
+      firedInputMillis = inputMillis;
+      pendingInputMillis = inputMillis;
+      pendingWatermarkMillis = Long.MIN_VALUE;
+    } else if (firedMillis >= pendingWatermarkMillis) {
+      firedInputMillis = pendingInputMillis;
+      pendingInputMillis = inputMillis;
+      pendingWatermarkMillis = watermarkMillis;
     }
-    hadCatchUpCalls = callLimitMillis < openingMillis;
-    outputMillis = Math.min(outputMillis, callLimitMillis);
-    return outputMillis;
+    return nextTimerMillis == Long.MAX_VALUE
+        ? firedInputMillis
+        : Math.min(firedInputMillis, Math.max(nextTimerMillis, Long.MIN_VALUE + 1) - 1);
   }
 }

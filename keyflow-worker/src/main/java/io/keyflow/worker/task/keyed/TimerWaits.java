@@ -2,6 +2,7 @@ package io.keyflow.worker.task.keyed;
 
 import io.keyflow.protocol.control.WaitCondition;
 import io.keyflow.worker.shuffle.Watermark;
+import io.keyflow.worker.task.SourceConfig;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Optional;
@@ -56,8 +57,13 @@ final class TimerWaits {
   Optional<WaitCondition> getWaitCondition() {
     if (isInputWaitReported) {
       return createCondition(
-          "Processing-time timers of stage '%s' wait until it has applied the input up to their timestamps, with the results of its asynchronous calls. A partition that does not advance, or a held key of an earlier stage, delays them by at most %d s (`source.max-timer-delay`)."
-              .formatted(stageName, maxTimerDelay.toSeconds()));
+          "Processing-time timers of stage '%s' wait until it has applied the input up to their timestamps, with the results of its asynchronous calls. A partition that does not advance, or a held key of an earlier stage, delays them %s."
+              .formatted(
+                  stageName,
+                  maxTimerDelay.equals(SourceConfig.UNLIMITED_TIMER_DELAY)
+                      ? "until it continues, unless `source.max-timer-delay` is set"
+                      : "by at most %d s (`source.max-timer-delay`)"
+                          .formatted(maxTimerDelay.toSeconds())));
     }
     long watermarkMillis = reportedLimitMillis;
     return watermarkMillis == Watermark.NO_TIMER_LIMIT

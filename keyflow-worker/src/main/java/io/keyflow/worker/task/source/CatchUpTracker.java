@@ -1,6 +1,7 @@
 package io.keyflow.worker.task.source;
 
 import io.keyflow.api.connector.SourceReader;
+import io.keyflow.protocol.manifest.HeldRecord;
 import io.keyflow.protocol.manifest.SplitId;
 import io.keyflow.protocol.manifest.SplitPosition;
 import io.keyflow.runtime.Clock;
@@ -193,9 +194,10 @@ final class CatchUpTracker {
               && ageNanos == 0
               && reader.getPosition(index) == nextOffset,
           nowNanos);
+      List<HeldRecord> heldRecords = split.state.getHeldRecords();
       stalls.addSample(
           index,
-          nextOffset,
+          heldRecords.isEmpty() ? nextOffset : heldRecords.getFirst().getOffset(),
           split.state.getReadUpToNanos(),
           split.endOffset >= 0 || recordCount >= 0,
           nowNanos);

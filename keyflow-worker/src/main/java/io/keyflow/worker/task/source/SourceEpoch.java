@@ -164,7 +164,7 @@ final class SourceEpoch<T> {
         new SplitStalls(
             positions,
             epoch.isRecovery(),
-            definition.config().maxTimerDelay(),
+            definition.config().resolveMaxTimerDelay(),
             clock.getElapsedNanos());
     catchUp =
         new CatchUpTracker(
@@ -195,10 +195,13 @@ final class SourceEpoch<T> {
     }
   }
 
-  /** Follows each step, also a failed one, which ends an earlier step's wait for credit. */
+  /** Follows each step, also a failed one. No split stalls while the task waits for the job. */
   void recordBackpressure() {
     stalls.endStep(
-        !output.hasCredit() || output.getPauseRequest().includesRequest(PauseRequest.RETRIES),
+        !output.hasCredit()
+            || output.getPauseRequest() != PauseRequest.NONE
+            || !poller.canPoll()
+            || !definition.tables().areCurrent(),
         clock.getElapsedNanos());
     recordActivity();
   }

@@ -11,10 +11,11 @@ import java.util.List;
 
 /**
  * Selects the splits of one source task for which processing-time timers wait in an epoch (T1). A
- * split is stalled, and not awaited, while it has not advanced for the maximum delay.
+ * split is stalled, and not awaited, while its source has delivered nothing for the maximum delay,
+ * which by default has no limit.
  *
  * <p>A reader may deliver one split's whole backlog before another's first record. So no split
- * stalls while the task reads the backlog from before the epoch or before a long wait.
+ * stalls while the task reads a backlog of any split, or waits for the job.
  *
  * <p>Thread ownership: the source task's thread. All times are on the monotonic clock.
  */
@@ -30,6 +31,12 @@ final class SplitStalls {
    */
   private static final long MAX_COUNTED_GAP_NANOS = 5_000_000_000L;
 
+  /** A split that is read with a greater lag has a backlog. */
+  private static final long MAX_LIVE_LAG_NANOS = 1_000_000_000;
+
+  /** A busy reader that knows neither its lag nor its ends never confirms a time. */
+  private static final long MAX_DELAY_WITHOUT_ENDS_NANOS = 30_000_000_000L;
+
   private static final long MIN_STORED_STALL_NANOS = 1_000_000_000;
   private static final long NO_WAIT = Long.MAX_VALUE;
 
@@ -43,7 +50,10 @@ final class SplitStalls {
 
   private long backlogEndNanos;
   private long backlogAdvanceNanos;
+  private long lastBacklogReadNanos;
   private long lastCallNanos;
+  private boolean hasSeenRecords;
+  private boolean hasSeenEnd;
 
   /** The time from which the present wait for later tasks is excluded. */
   private long exclusionStartNanos = NO_WAIT;
@@ -67,6 +77,7 @@ final class SplitStalls {
     Arrays.fill(advanceNanos, nowNanos);
     backlogEndNanos = nowNanos;
     backlogAdvanceNanos = nowNanos;
+    lastBacklogReadNanos = nowNanos;
     lastCallNanos = nowNanos;
   }
 
@@ -80,6 +91,8 @@ final class SplitStalls {
    */
   void addSample(int index, long offset, long timeNanos, boolean hasKnownEnd, long nowNanos) {
     excludeWaits(nowNanos);
+    hasSeenRecords |= offset > offsets[index];
+    hasSeenEnd |= hasKnownEnd;
     boolean hasReadRecords = hasKnownEnd && offset != offsets[index];
     if (hasReadRecords || timeNanos > readUpToNanos[index]) {
       advanceNanos[index] = nowNanos;
@@ -87,6 +100,9 @@ final class SplitStalls {
     }
     if (hasReadRecords && readUpToNanos[index] < backlogEndNanos) {
       backlogAdvanceNanos = nowNanos;
+    } else if (hasReadRecords && timeNanos < nowNanos - MAX_LIVE_LAG_NANOS) {
+      excludeDuration(Math.min(nowNanos - lastBacklogReadNanos, MAX_COUNTED_GAP_NANOS), nowNanos);
+      lastBacklogReadNanos = nowNanos;
     }
     offsets[index] = offset;
     readUpToNanos[index] = timeNanos;
@@ -106,9 +122,13 @@ final class SplitStalls {
 
   /** Returns the least time of the splits that are not stalled, or {@link Progress#NO_INPUT}. */
   long computeReadUpToNanos(long nowNanos) {
+    long delayNanos =
+        hasSeenRecords && !hasSeenEnd
+            ? Math.min(maxDelayNanos, MAX_DELAY_WITHOUT_ENDS_NANOS)
+            : maxDelayNanos;
     long minNanos = Progress.NO_INPUT;
     for (int index = 0; index < offsets.length; index++) {
-      if (computeStallNanos(index, nowNanos) < maxDelayNanos) {
+      if (computeStallNanos(index, nowNanos) < delayNanos) {
         minNanos = Math.min(minNanos, readUpToNanos[index]);
       }
     }
@@ -131,9 +151,15 @@ final class SplitStalls {
     lastCallNanos = nowNanos;
     if (durationNanos > 0) {
       backlogEndNanos = nowNanos;
-      backlogAdvanceNanos += durationNanos;
-      Arrays.setAll(advanceNanos, index -> advanceNanos[index] + durationNanos);
+      excludeDuration(durationNanos, nowNanos);
       exclusionStartNanos = exclusionStartNanos == NO_WAIT ? NO_WAIT : nowNanos;
+    }
+  }
+
+  private void excludeDuration(long durationNanos, long nowNanos) {
+    backlogAdvanceNanos = Math.min(nowNanos, backlogAdvanceNanos + durationNanos);
+    if (durationNanos > 0) {
+      Arrays.setAll(advanceNanos, index -> Math.min(nowNanos, advanceNanos[index] + durationNanos));
     }
   }
 

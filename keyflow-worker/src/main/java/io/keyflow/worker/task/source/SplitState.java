@@ -159,7 +159,7 @@ final class SplitState {
    */
   void addSample(long confirmedNanos, boolean seemsEmpty, long nowNanos) {
     long estimateNanos = seemsEmpty ? nowNanos : confirmedNanos;
-    if (estimateNanos != Long.MIN_VALUE) {
+    if (estimateNanos != Long.MIN_VALUE && heldRecords.isEmpty()) {
       readUpToNanos = Math.max(readUpToNanos, estimateNanos - SplitLag.END_VALIDITY_NANOS);
     }
     if (watermark != null) {
@@ -186,6 +186,7 @@ final class SplitState {
 
   /**
    * Returns the time up to which the split has been read in this epoch, or {@code Long.MIN_VALUE}.
+   * It does not pass a held record.
    */
   long getReadUpToNanos() {
     return readUpToNanos == Long.MIN_VALUE

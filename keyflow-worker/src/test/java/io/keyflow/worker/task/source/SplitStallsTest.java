@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.keyflow.protocol.manifest.SplitPosition;
 import io.keyflow.worker.shuffle.Progress;
+import io.keyflow.worker.task.SourceConfig;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -33,6 +34,32 @@ class SplitStallsTest {
     }
     assertThat(stalls.computeReadUpToNanos(SECONDS.toNanos(102 + MAX_DELAY_SECONDS)))
         .isEqualTo(SECONDS.toNanos(102 + MAX_DELAY_SECONDS));
+  }
+
+  @Test
+  void awaitsASplitWhileTheReaderDeliversABacklogThatHasBegunInThisEpoch() {
+    addLiveSample(1);
+    stalls.addSample(1, 0, SECONDS.toNanos(1), true, SECONDS.toNanos(1));
+    for (int second = 2; second <= 100; second++) {
+      stalls.addSample(0, second, SECONDS.toNanos(1 + second / 5), true, SECONDS.toNanos(second));
+    }
+
+    assertThat(stalls.computeReadUpToNanos(SECONDS.toNanos(100))).isEqualTo(SECONDS.toNanos(1));
+  }
+
+  @Test
+  void limitsTheDefaultWaitOnlyForAReaderThatKnowsNoEnd() {
+    List<SplitPosition> positions = List.of(SplitPosition.getDefaultInstance());
+    var busy = new SplitStalls(positions, true, SourceConfig.UNLIMITED_TIMER_DELAY, 0);
+    var unreachable = new SplitStalls(positions, true, SourceConfig.UNLIMITED_TIMER_DELAY, 0);
+    for (int second = 1; second <= 100; second++) {
+      busy.addSample(0, second, Progress.UNKNOWN_TIME, false, SECONDS.toNanos(second));
+      unreachable.addSample(0, 0, Progress.UNKNOWN_TIME, false, SECONDS.toNanos(second));
+    }
+
+    assertThat(busy.computeReadUpToNanos(SECONDS.toNanos(100))).isEqualTo(Progress.NO_INPUT);
+    assertThat(unreachable.computeReadUpToNanos(SECONDS.toNanos(100)))
+        .isEqualTo(Progress.UNKNOWN_TIME);
   }
 
   @Test
