@@ -54,9 +54,9 @@ public final class ReferenceTables implements TableSynchronizer {
           && position.getNextOffset() >= other.position.getNextOffset();
     }
 
-    /** Starts a refresh if the copy lacks the split. */
+    /** Starts a refresh if the copy lacks the split, or a deletion by retention. */
     void discoverSplit() {
-      if (loader.getOffsets().getLowerBound(position) < 0) {
+      if (loader.getOffsets().getLowerBound(position) < 0 || TableOffsets.isStartOffset(position)) {
         loader.requestRefresh();
       }
     }
@@ -122,12 +122,13 @@ public final class ReferenceTables implements TableSynchronizer {
   }
 
   /**
-   * Returns {@code reader} in a form that never shows a key an older row than another owner did.
+   * Returns {@code reader} in a form that never shows a key an older row than another owner did, or
+   * one from a copy that is too old for the tasks.
    */
   public ViewReader guardViewReader(ViewReader reader) {
     return loaders.isEmpty()
         ? reader
-        : new TableViewReader(reader, this::hasRequiredRows, this::isAheadOfNextOwner);
+        : new TableViewReader(reader, this::areCurrent, this::isAheadOfNextOwner);
   }
 
   @Override

@@ -34,6 +34,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.ToDoubleFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -269,7 +270,7 @@ final class TableLoader<V> implements AttributedRecordHandler {
       finishRefreshIfRead(openReader);
       reportStall(openReader, recordCount);
       if (isPublished) {
-        offsets.setLowerBounds(positions);
+        offsets.setLowerBounds(listBounds());
       }
       return recordCount > 0 || (endOffsets == null && isRefreshRequested.get())
           ? Tasklet.RUN_AGAIN
@@ -299,6 +300,9 @@ final class TableLoader<V> implements AttributedRecordHandler {
     if (rows == null) {
       rows = new TableRows<>(table, decoderCalls);
     }
+    if (isPublished) {
+      listStartOffsets().forEach(offsets::raiseStartOffset);
+    }
     if (hasDeletedRecords) {
       rows.removeRecordsBefore(startOffsetsBySplit);
     }
@@ -306,6 +310,21 @@ final class TableLoader<V> implements AttributedRecordHandler {
     endOffsets = openReader.fetchWrittenEndOffsets();
     lastProgressNanos = clock.getElapsedNanos();
     nextRefreshNanos = refreshStartNanos + config.maxTableLag().toNanos() / REFRESHES_PER_MAX_LAG;
+  }
+
+  private List<ResumePosition> listBounds() {
+    return Stream.concat(positions.stream(), listStartOffsets().stream()).toList();
+  }
+
+  /** Omits the splits of which retention has deleted nothing. */
+  private List<ResumePosition> listStartOffsets() {
+    return positions.stream()
+        .map(
+            split ->
+                TableOffsets.markStartOffset(
+                    split, startOffsetsBySplit.getOrDefault(split.position().splitId(), 0L)))
+        .filter(start -> start.position().offset() > 0)
+        .toList();
   }
 
   private List<SplitPosition> discoverSplits() throws IOException {
@@ -443,11 +462,11 @@ final class TableLoader<V> implements AttributedRecordHandler {
       decoderFailureNanos = NEVER;
       failure = null;
       if (!isPublished) {
-        offsets.resetBounds(positions);
+        offsets.resetBounds(listBounds());
       }
       isPublished = true;
       table.publishRows(TableViewReader.countLookups(requireNonNull(rows)));
-      offsets.setLowerBounds(positions);
+      offsets.setLowerBounds(listBounds());
       readUpToNanos = refreshStartNanos;
     }
   }

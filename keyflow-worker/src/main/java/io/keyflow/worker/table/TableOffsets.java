@@ -10,7 +10,8 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Collectors;
 
 /**
- * Bounds of the records that the published copy of a table reflects.
+ * Bounds of the records that the published copy of a table reflects. A split's start offset, before
+ * which retention has removed the rows, is the position of a further split with a marked identity.
  *
  * <p>Thread ownership: the table's thread writes, and any thread reads.
  */
@@ -21,10 +22,25 @@ final class TableOffsets {
     }
   }
 
+  /** A worker of release 0.3.0 lacks such a split, so it refreshes its copy, which suffices. */
+  private static final String START_OFFSET_MARK = "\0start";
+
   private volatile Map<Split, Long> lowerBounds = Map.of();
   private volatile Map<Split, Long> upperBounds = new ConcurrentHashMap<>();
 
   private final AtomicLong changeCount = new AtomicLong();
+
+  /** Returns the position that stands for the start offset of {@code split}. */
+  static ResumePosition markStartOffset(ResumePosition split, long startOffset) {
+    var position = split.position();
+    return ResumePosition.of(
+        new io.keyflow.api.connector.SplitPosition(
+            position.splitId(), position.identity() + START_OFFSET_MARK, startOffset));
+  }
+
+  static boolean isStartOffset(SplitPosition position) {
+    return position.getIdentity().endsWith(START_OFFSET_MARK);
+  }
 
   /** Returns a number that rises after the upper bounds change, before the rows do. */
   long getChangeCount() {
@@ -42,6 +58,13 @@ final class TableOffsets {
   void raiseUpperBound(ResumePosition split, long recordOffset) {
     upperBounds.merge(new Split(split), recordOffset + 1, Math::max);
     changeCount.incrementAndGet();
+  }
+
+  /** Call it with the result of {@link #markStartOffset}, before the rows are removed. */
+  void raiseStartOffset(ResumePosition start) {
+    if (start.position().offset() > upperBounds.getOrDefault(new Split(start), 0L)) {
+      raiseUpperBound(start, start.position().offset() - 1);
+    }
   }
 
   /** Call it once all records before {@code positions} are visible. */

@@ -316,6 +316,44 @@ class DataflowTableTest {
   }
 
   @Test
+  void viewOfTheNextOwnerShowsNoRowThatRetentionHasRemovedAtThePreviousOne() {
+    cluster.table.appendKeyedRecord(0, "row", "1");
+    cluster.table.appendKeyedRecord(0, "other", "2");
+    startJob(Map.of());
+    assertSumAfterEvent(1);
+    TestWorker receiver = cluster.workers.getLast();
+    var handoff = new TestHandoff(cluster, receiver);
+    cluster.tableOutages.getLast().activateFor(Duration.ofSeconds(15));
+    cluster.table.setStartOffset(0, 1);
+    cluster.advanceMillis(11_000);
+    handoff.switchOwnership();
+
+    assertThat(readWeightView(receiver, KEY)).isEqualTo("BUSY");
+    cluster.advanceMillis(6000);
+    assertThat(readWeightView(receiver, KEY)).isNotIn("BUSY", "1");
+  }
+
+  @Test
+  void viewWaitsForATableThatHasBeenUnreadableForTheMaximumLag() {
+    cluster.table.appendKeyedRecord(0, "row", "1");
+    startJob(Map.of("source.max-table-lag", "6s"));
+    assertSumAfterEvent(1);
+    TestWorker owner =
+        cluster.workers.stream()
+            .filter(worker -> worker.readCount(0, KEY) == 1)
+            .findFirst()
+            .orElseThrow();
+    cluster.tableOutages.forEach(outage -> outage.activateFor(Duration.ofSeconds(10)));
+    updateRow(0, "10");
+    assertThat(readWeightView(owner, KEY)).isEqualTo("1");
+
+    cluster.advanceMillis(7000);
+    assertThat(readWeightView(owner, KEY)).isEqualTo("BUSY");
+    cluster.advanceMillis(5000);
+    assertThat(readWeightView(owner, KEY)).isEqualTo("10");
+  }
+
+  @Test
   void viewOfThePreviousOwnerShowsNoRowThatTheNextOneMayLack() {
     cluster.table.appendKeyedRecord(0, "row", "1");
     startJob(Map.of());
