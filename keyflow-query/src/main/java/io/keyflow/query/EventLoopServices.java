@@ -93,6 +93,7 @@ final class EventLoopServices implements AutoCloseable {
   }
 
   void publishStatusChange() {
+    respService.closeConnectionsWithOutdatedRecords();
     if (confirmer != null) {
       confirmer.applyTable(shared.locations().getCurrentInternalTable());
     }

@@ -67,6 +67,7 @@ public final class FakeNode implements QueryBackend, AutoCloseable {
   private volatile int handoffCount;
   private volatile boolean ready = true;
   private volatile boolean tableCurrent = true;
+  private volatile List<String> jobRecords = List.of();
   private volatile List<String> viewNames = List.of("length", "large", "failing");
 
   public FakeNode() {
@@ -143,6 +144,17 @@ public final class FakeNode implements QueryBackend, AutoCloseable {
   public void setViewNames(String... names) {
     viewNames = List.of(names);
     server.notifyStatusChanged();
+  }
+
+  /** Changes the job's records that have a creator. */
+  public void setJobRecords(String... signatures) {
+    jobRecords = List.of(signatures);
+    server.notifyStatusChanged();
+  }
+
+  @Override
+  public List<String> listJobRecords() {
+    return jobRecords;
   }
 
   /** Changes readiness without notifying the server, as the expiry of a lease does. */

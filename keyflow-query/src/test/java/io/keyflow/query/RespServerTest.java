@@ -45,6 +45,32 @@ class RespServerTest {
   }
 
   @Test
+  void deniesAViewOnlyWhileItRunsTheJob() throws IOException {
+    assertThat(connection.executeCommand("HGET", "bar", "deployed"))
+        .startsWith("-ERR Unknown view");
+
+    node.setReady(false);
+
+    assertThat(connection.executeCommand("HGET", "bar", "deployed")).startsWith("-TRYAGAIN");
+    assertThat(connection.executeCommand("HGET", "foo", "deployed")).startsWith("-MOVED");
+  }
+
+  @Test
+  void closesOnlyAConnectionWhoseListOfRecordsIsOutdated() throws IOException {
+    node.setJobRecords("Parcel(id)");
+    try (var javaClient = new RawConnection(node.getAddress().getRespEndpoint())) {
+      assertThat(javaClient.executeCommand("KF.RECORDS")).isEqualTo("Parcel(id)");
+      node.setViewNames("length");
+      assertThat(javaClient.executeCommand("PING")).isEqualTo("+PONG");
+
+      node.setJobRecords("Parcel(id)", "Parcel(id,weight)");
+
+      assertThat(javaClient.readUntilClosed()).isEmpty();
+    }
+    assertThat(connection.executeCommand("PING")).isEqualTo("+PONG");
+  }
+
+  @Test
   void returnsAnyKeyAsJsonText() throws IOException {
     String key = "{bar}\"\\\r\n\0é📦";
 

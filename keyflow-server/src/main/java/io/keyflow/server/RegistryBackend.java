@@ -105,6 +105,11 @@ public final class RegistryBackend implements QueryBackend {
   }
 
   @Override
+  public boolean hasRunningJob() {
+    return false;
+  }
+
+  @Override
   public List<String> getViewNames() {
     List<String> names = viewNames.get();
     if (!names.equals(latestViewNames)) {

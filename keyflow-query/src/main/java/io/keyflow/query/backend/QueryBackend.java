@@ -90,6 +90,14 @@ public interface QueryBackend {
    */
   List<String> getViewNames();
 
+  /**
+   * Returns whether {@link #getViewNames} are those of the running job. Any other node may still
+   * have the configured job, or the one before a deployment.
+   */
+  default boolean hasRunningJob() {
+    return isAnswering();
+  }
+
   /** Returns the signatures, without spaces, of the job's records that have a Jackson creator. */
   default List<String> listJobRecords() {
     return List.of();

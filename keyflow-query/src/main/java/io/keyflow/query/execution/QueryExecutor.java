@@ -32,6 +32,9 @@ public final class QueryExecutor implements QueryResult, AutoCloseable {
   /** Stands for the first view of whichever job runs, which a query without a view name reads. */
   public static final int DEFAULT_VIEW_INDEX = -2;
 
+  /** A view that this node lacks, but that the running job may have. */
+  private static final int UNCONFIRMED_VIEW_INDEX = -3;
+
   private static final int DURATION_SAMPLE_INTERVAL = 64;
   private static final int MAX_FAILURE_CHARS = 4_096;
 
@@ -97,7 +100,9 @@ public final class QueryExecutor implements QueryResult, AutoCloseable {
     query.setView(viewIndex);
     if (viewIndex == -1 || !httpParameters.isEmpty()) {
       int nameLength = ReadOptionsParser.getNameLength(buffer, offset, length);
-      query.setView(findView(buffer, offset, nameLength));
+      boolean hasRunningJob = backend.hasRunningJob(); // Before the lookup, whose job it confirms.
+      viewIndex = findView(buffer, offset, nameLength);
+      query.setView(viewIndex == -1 && !hasRunningJob ? UNCONFIRMED_VIEW_INDEX : viewIndex);
       try {
         query.setOptions(
             ReadOptionsParser.parseOptions(
@@ -184,7 +189,7 @@ public final class QueryExecutor implements QueryResult, AutoCloseable {
     wait = null;
     String error = findError(query);
     if (error != null) {
-      outcome = reject(Outcome.INVALID, error);
+      outcome = rejectInvalidQuery(query, error);
     } else if (clockNanos - waitStartNanos > maxQueueDelayNanos) {
       outcome =
           reject(
@@ -249,8 +254,8 @@ public final class QueryExecutor implements QueryResult, AutoCloseable {
   public boolean checkTarget(Query query) {
     String error = findError(query);
     outcome =
-        error != null ? reject(Outcome.INVALID, error) : redirectOrRefuse(query.getKeyGroup());
-    return outcome == Outcome.RECOVERING;
+        error != null ? rejectInvalidQuery(query, error) : redirectOrRefuse(query.getKeyGroup());
+    return error == null && outcome == Outcome.RECOVERING;
   }
 
   /** Reads a valid query and records its cost. Returns false if the read was abandoned. */
@@ -330,6 +335,17 @@ public final class QueryExecutor implements QueryResult, AutoCloseable {
     return resolveView(query) >= 0 ? query.getError() : describeUnknownView();
   }
 
+  /** Only a node that runs the job can say that a view does not exist (Q1). */
+  private Outcome rejectInvalidQuery(Query query, String error) {
+    if (query.getViewIndex() != UNCONFIRMED_VIEW_INDEX) {
+      return reject(Outcome.INVALID, error);
+    }
+    String queryError = query.getError();
+    return queryError != null
+        ? reject(Outcome.INVALID, queryError)
+        : redirectOrRefuse(query.getKeyGroup());
+  }
+
   private String describeUnknownView() {
     return "Unknown view. The job's views are " + backend.getViewNames() + ".";
   }
@@ -350,7 +366,7 @@ public final class QueryExecutor implements QueryResult, AutoCloseable {
     hasExceededSize = false;
     wait = null;
     if (backendIndex < 0) {
-      return reject(Outcome.INVALID, describeUnknownView()); // A deployment has just removed it.
+      return rejectInvalidQuery(query, describeUnknownView()); // A deployment has just removed it.
     }
     try {
       ReadWait previousWait = query.getWait();

@@ -7,7 +7,10 @@ import io.keyflow.query.subscription.SubscriptionRegistry;
 import io.keyflow.runtime.security.Permission;
 import io.netty.channel.Channel;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -28,6 +31,9 @@ public final class RespService {
   private final SubscriptionRegistry subscriptionRegistry;
   private final Function<String, Permission> authenticator;
   private final Supplier<List<String>> jobRecords;
+
+  /** The reply to {@code KF.RECORDS}, by which each of these clients decodes its answers. */
+  private final Map<Channel, Set<String>> listedRecordsByChannel = new HashMap<>();
 
   public RespService(
       ConnectionScheduler scheduler,
@@ -71,7 +77,7 @@ public final class RespService {
             subscriptionRegistry,
             (request, batch) ->
                 session.isAuthenticated() && readCommands.collectQuery(request, batch),
-            (source, request) -> dispatchRequest(source, session, request, writer));
+            (source, request) -> dispatchRequest(channel, source, session, request, writer));
     channel.pipeline().addLast(connection);
     connection.startProgressChecks(requestTimeout);
     var _ =
@@ -79,9 +85,26 @@ public final class RespService {
             .closeFuture()
             .addListener(
                 _ -> {
+                  listedRecordsByChannel.remove(channel);
                   watchers.removeWatcher(connection);
                   migrations.removeConnection(connection);
                 });
+  }
+
+  /**
+   * Closes the connections whose reply to {@code KF.RECORDS} a newly loaded job has outdated. Their
+   * clients ask again on the next one, and repeat their reads there.
+   */
+  public void closeConnectionsWithOutdatedRecords() {
+    Set<String> records = Set.copyOf(jobRecords.get());
+    listedRecordsByChannel.entrySet().stream()
+        .filter(entry -> !entry.getValue().equals(records))
+        .map(Map.Entry::getKey)
+        .toList()
+        .forEach(
+            channel -> {
+              var _ = channel.close();
+            });
   }
 
   /** Notifies watching clients if the node's status has changed. */
@@ -91,7 +114,11 @@ public final class RespService {
   }
 
   private void dispatchRequest(
-      RespConnection connection, Session session, RespRequest request, RespWriter writer) {
+      Channel channel,
+      RespConnection connection,
+      Session session,
+      RespRequest request,
+      RespWriter writer) {
     Command command = Command.find(request);
     if (command == null) {
       rejectUnknownCommand(connection, request.getText(0), writer);
@@ -118,7 +145,11 @@ public final class RespService {
         case KF_WITNESS -> executeWitness(connection, request, writer);
         case KF_LOCATIONS -> clusterCommands.executeLocations(writer);
         case KF_COORDINATORS -> clusterCommands.executeCoordinators(writer);
-        case KF_RECORDS -> writer.writeBulkString(String.join(" ", jobRecords.get()));
+        case KF_RECORDS -> {
+          List<String> records = jobRecords.get();
+          listedRecordsByChannel.put(channel, Set.copyOf(records));
+          writer.writeBulkString(String.join(" ", records));
+        }
         case KF_UNORDERED -> {
           connection.acceptUnorderedReplies();
           writer.writeSimpleString("OK");

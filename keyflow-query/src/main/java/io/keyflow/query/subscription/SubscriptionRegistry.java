@@ -124,6 +124,7 @@ public final class SubscriptionRegistry {
     }
     if (!executor.checkTarget(query)
         && (executor.getOutcome() == Outcome.INVALID
+            || query.getViewIndex() < 0
             || backend.getServedAttempt(query.getKeyGroup()) == QueryBackend.NOT_SERVED)) {
       return executor;
     }
