@@ -3,7 +3,8 @@ package io.keyflow.checkpoint;
 import io.keyflow.api.connector.CheckpointStore;
 import io.keyflow.protocol.manifest.Manifest;
 import java.io.IOException;
-import java.util.TreeMap;
+import java.util.List;
+import java.util.NavigableMap;
 import org.jspecify.annotations.Nullable;
 
 /** Writes and reads checksummed manifests. Thread-safe. */
@@ -28,10 +29,15 @@ public final class ManifestStore {
 
   /** Like {@link #findManifestName(Long)}, among the names that start with {@code prefix}. */
   public String findManifestName(String prefix, @Nullable Long checkpointId) throws IOException {
-    TreeMap<Long, String> names = new TreeMap<>();
-    for (CheckpointStore.ObjectInfo object : store.listAllObjects(prefix)) {
-      ObjectNames.parseManifestId(object.name()).ifPresent(id -> names.put(id, object.name()));
-    }
+    return selectManifestName(
+        store.listAllObjects(prefix).stream().map(CheckpointStore.ObjectInfo::name).toList(),
+        checkpointId);
+  }
+
+  /** Like {@link #findManifestName(Long)}, among the names of an earlier listing. */
+  public String selectManifestName(List<String> listedNames, @Nullable Long checkpointId)
+      throws IOException {
+    NavigableMap<Long, String> names = ObjectNames.indexManifests(listedNames);
     if (names.isEmpty()) {
       throw new IOException(store + " contains no checkpoint");
     }

@@ -2,8 +2,11 @@ package io.keyflow.checkpoint;
 
 import static java.util.Objects.requireNonNull;
 
+import java.util.List;
 import java.util.Locale;
+import java.util.NavigableMap;
 import java.util.OptionalLong;
+import java.util.TreeMap;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
@@ -22,6 +25,9 @@ public final class ObjectNames {
   private static final Pattern FILE_NAME =
       Pattern.compile(
           "([0-9]{12,18})-([0-9]{1,18})(?:\\.(?:manifest|snapshot)|-[0-9a-f]{16}\\.(?:data|log))");
+
+  private static final Pattern CANCELLATION_NAME =
+      Pattern.compile("(.*/)cancelled-([0-9]{1,18})-([0-9]{1,18})");
 
   private ObjectNames() {}
 
@@ -54,6 +60,35 @@ public final class ObjectNames {
       String clusterId, long checkpointId, long attempt, long incarnation) {
     return getCheckpointPrefix(clusterId, checkpointId)
         + String.format(Locale.ROOT, "%d-%016x.log", attempt, incarnation);
+  }
+
+  /**
+   * Returns the name of an empty object which states that no checkpoint after {@code durableId}, up
+   * to {@code lastId}, has completed or ever will.
+   */
+  public static String getCancellationName(String clusterId, long durableId, long lastId) {
+    return getClusterPrefix(clusterId) + "cancelled-" + durableId + "-" + lastId;
+  }
+
+  /** Returns the manifests among {@code names} by ID, except those that one of them cancels. */
+  public static NavigableMap<Long, String> indexManifests(List<String> names) {
+    NavigableMap<Long, String> namesById = new TreeMap<>();
+    for (String name : names) {
+      parseManifestId(name).ifPresent(id -> namesById.put(id, name));
+    }
+    for (String name : names) {
+      Matcher cancellation = CANCELLATION_NAME.matcher(name);
+      if (cancellation.matches()) {
+        String prefix = requireNonNull(cancellation.group(1));
+        long durableId = Long.parseLong(requireNonNull(cancellation.group(2)));
+        long lastId = Long.parseLong(requireNonNull(cancellation.group(3)));
+        namesById
+            .subMap(durableId, false, Math.max(durableId, lastId), true)
+            .values()
+            .removeIf(manifestName -> manifestName.startsWith(prefix));
+      }
+    }
+    return namesById;
   }
 
   static boolean isLogObject(String name) {

@@ -4,14 +4,19 @@ import io.keyflow.api.connector.CheckpointStore;
 import io.keyflow.protocol.manifest.Manifest;
 import java.io.IOException;
 import java.nio.file.NoSuchFileException;
+import java.util.List;
 import java.util.Locale;
 
 /**
  * The layout of a savepoint: a store of its own, with one manifest and the objects that it lists.
- * The manifest is written last, so a savepoint that has one is complete.
+ * {@link #MANIFEST_NAME} is written last, so a savepoint that has it is complete.
  */
 public final class Savepoints {
   public static final String MANIFEST_NAME = "savepoint.manifest";
+
+  static final String OPERATION_PREFIX = "savepoint-";
+  static final String CLAIM_SUFFIX = ".claim";
+  static final String MANIFEST_SUFFIX = ".manifest";
 
   private Savepoints() {}
 
@@ -32,6 +37,27 @@ public final class Savepoints {
     } catch (NoSuchFileException _) {
       return false;
     }
+  }
+
+  /**
+   * Returns the name of a complete savepoint's manifest. A former leader can replace {@link
+   * #MANIFEST_NAME}, so that counts only if no {@link SavepointWriter} has written the savepoint.
+   */
+  public static String findManifestName(CheckpointStore store) throws IOException {
+    List<String> names = listOperationObjects(store);
+    return names.stream()
+        .filter(name -> name.endsWith(CLAIM_SUFFIX))
+        .map(name -> name.replace(CLAIM_SUFFIX, MANIFEST_SUFFIX))
+        .filter(names::contains)
+        .findFirst()
+        .orElse(MANIFEST_NAME);
+  }
+
+  static List<String> listOperationObjects(CheckpointStore store) throws IOException {
+    return store.listAllObjects(OPERATION_PREFIX).stream()
+        .map(CheckpointStore.ObjectInfo::name)
+        .filter(name -> !name.contains("/"))
+        .toList();
   }
 
   /** Returns a reader whose only output is the rejected records of {@code savepoint}. */

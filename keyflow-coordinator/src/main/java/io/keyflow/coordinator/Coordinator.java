@@ -30,6 +30,7 @@ import io.keyflow.coordinator.session.LeaderSession;
 import io.keyflow.coordinator.status.CheckpointStatus;
 import io.keyflow.coordinator.status.ClusterHistory;
 import io.keyflow.coordinator.status.ClusterStatus;
+import io.keyflow.coordinator.store.OwnerMonitor;
 import io.keyflow.protocol.NodeAddress;
 import io.keyflow.protocol.control.CoordinatorAnnouncement;
 import io.keyflow.protocol.control.HeldEvent;
@@ -147,6 +148,21 @@ public final class Coordinator implements CoordinatorOperations, LeadershipListe
                         .build()
                         .toByteArray(),
                 scheduler));
+  }
+
+  /**
+   * Starts the {@link OwnerMonitor}, which reads the store while this coordinator does not lead.
+   */
+  public void startOwnerMonitor() {
+    new OwnerMonitor(
+            environment,
+            scheduler,
+            jobs.getConfiguredJob().store(),
+            jobs.getConfiguredJob().location(),
+            stateMachine::getMetadata,
+            () -> session == null && leaseGrantor.hasStarted(),
+            isReplaced -> leaseScheduler.execute(() -> leaseGrantor.setReplaced(isReplaced)))
+        .scheduleCheck();
   }
 
   /** Returns whether this coordinator has caught up (C6) and takes part in leases (L3). */

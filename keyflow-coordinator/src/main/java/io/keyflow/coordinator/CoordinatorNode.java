@@ -133,6 +133,7 @@ public final class CoordinatorNode implements Closeable {
       jobFollower.addListener(job -> coordinator.setDependencyProbes(node.createProbes(job)));
       node.currentJob = jobFollower::getCurrentJob;
       coordinator.start();
+      coordinator.startOwnerMonitor();
 
       node.isReady = coordinator::isReady;
       node.log.setLeadershipListener(coordinator);

@@ -98,7 +98,7 @@ public final class InspectCommand implements Runnable {
       Manifest manifest =
           manifests.readManifest(
               checkpointId.isEmpty() && Savepoints.isSavepoint(store)
-                  ? Savepoints.MANIFEST_NAME
+                  ? Savepoints.findManifestName(store)
                   : manifests.findManifestName(checkpointId.orElse(null)));
       if (printsPositions) {
         PositionsFile.writePositions(

@@ -81,7 +81,7 @@ record RejectedRecordsLink(long count, String savepointUri, long checkpointId) {
   }
 
   private Manifest readManifest(CheckpointStore source) throws IOException {
-    Manifest manifest = new ManifestStore(source).readManifest(Savepoints.MANIFEST_NAME);
+    Manifest manifest = new ManifestStore(source).readManifest(Savepoints.findManifestName(source));
     if (manifest.getCheckpointId() != checkpointId || countRecords(manifest) != count) {
       throw new IOException(
           "it is of checkpoint %d and has %d, expected checkpoint %d"

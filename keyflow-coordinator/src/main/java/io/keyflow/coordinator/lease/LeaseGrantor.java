@@ -95,6 +95,7 @@ public final class LeaseGrantor {
   private long startupEndNanos;
   private long grantedAttempt;
   private boolean isMember;
+  private boolean isReplaced;
   private List<String> voterNames = List.of();
   private volatile long configurationId;
 
@@ -155,6 +156,12 @@ public final class LeaseGrantor {
     } else if (haveMembersChanged || haveCoordinatorsChanged) {
       grantPendingRequests();
     }
+  }
+
+  /** Withholds all grants while another cluster has taken the store over (C8). */
+  public void setReplaced(boolean isReplaced) {
+    this.isReplaced = isReplaced;
+    grantPendingRequests();
   }
 
   private void applyConfiguration(CoordinatorConfiguration configuration) {
@@ -240,6 +247,7 @@ public final class LeaseGrantor {
   private boolean grantIfAllowed(Request request) {
     if (state != State.GRANTING
         || !isMember
+        || isReplaced
         || request.attempt() != grantedAttempt
         || !members.contains(request.incarnation())) {
       return false;

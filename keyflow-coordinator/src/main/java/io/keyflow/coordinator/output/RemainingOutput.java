@@ -101,6 +101,7 @@ public final class RemainingOutput {
         objects.writeRefusals(clusterId, checkpointId, sinkName, omitted);
         refusal = writer.publishOutput(manifest, omitted);
       }
+      writer.storeOmittedRecords(manifest, omitted);
     } catch (IOException | RuntimeException e) {
       throw new IOException(
           "sink '%s' failed at checkpoint %d: %s".formatted(sinkName, checkpointId, e), e);

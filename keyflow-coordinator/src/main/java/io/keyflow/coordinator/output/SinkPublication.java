@@ -127,12 +127,17 @@ final class SinkPublication {
       preparePublication(checkpoint, opening);
       return;
     }
+    raisePublisherEpoch(() -> preparePublication(checkpoint, opening));
+  }
+
+  /** Runs {@code onCommitted} only if this coordinator has still led after this call. */
+  private void raisePublisherEpoch(Runnable onCommitted) {
     long epoch = getSinkState().getPublisherEpoch() + 1;
     publisherEpoch = epoch;
     commitCommand(
         OutputCommand.newBuilder().setPublisherEpoch(epoch),
         sink -> sink.getPublisherEpoch() >= epoch,
-        () -> preparePublication(checkpoint, opening));
+        onCommitted);
   }
 
   private void preparePublication(CompletedCheckpoint checkpoint, Opening opening) {
@@ -192,7 +197,29 @@ final class SinkPublication {
         outcome ->
             outcome.ifPresentOrElse(
                 refusal -> handleRefusal(checkpoint, manifest, refusal),
-                () -> recordPublication(checkpointId)));
+                () -> storeOmittedRecords(checkpoint, manifest, state)));
+  }
+
+  /**
+   * A sink also confirms a checkpoint that a successor has published with further omissions, so a
+   * log write first proves that {@code state} has the published selection.
+   */
+  private void storeOmittedRecords(
+      CompletedCheckpoint checkpoint, Manifest manifest, SinkState state) {
+    long checkpointId = checkpoint.getCheckpointId();
+    if (state.getRefusalCheckpointId() != checkpointId) {
+      recordPublication(checkpointId);
+      return;
+    }
+    raisePublisherEpoch(
+        () ->
+            callWriter(
+                checkpoint,
+                () -> {
+                  writer.storeOmittedRecords(manifest, readOmittedRecords(state, checkpointId));
+                  return checkpointId;
+                },
+                this::recordPublication));
   }
 
   private void reportOldLog(long checkpointId, long lastPublishedId) {

@@ -85,8 +85,8 @@ final class SinkWriter implements AutoCloseable {
   }
 
   /**
-   * Publishes the sink's output with the open publisher, and stores the {@code omitted} records
-   * instead. Returns a refusal of further records, in which case nothing was published.
+   * Publishes the sink's output with the open publisher, without the {@code omitted} records.
+   * Returns a refusal of further records, in which case nothing was published.
    */
   Optional<Refusal> publishOutput(Manifest manifest, SortedMap<Long, String> omitted)
       throws IOException {
@@ -95,10 +95,6 @@ final class SinkWriter implements AutoCloseable {
     } catch (RecordsRefusedException e) {
       return Optional.of(
           describeRefusal(manifest, convertIndexes(e.getCausesByIndex(), omitted.keySet())));
-    }
-    // The store already has every record of the dead-letter sink.
-    if (!omitted.isEmpty() && !sinkName.equals(OutputQueries.DEAD_LETTER_SINK)) {
-      storeOmittedRecords(manifest, omitted);
     }
     return Optional.empty();
   }
@@ -218,8 +214,12 @@ final class SinkWriter implements AutoCloseable {
     return new Refusal(manifest.getCheckpointId(), causesByIndex, previews);
   }
 
-  private void storeOmittedRecords(Manifest manifest, SortedMap<Long, String> omitted)
-      throws IOException {
+  /** Every caller writes the same name, so {@code omitted} must be the published selection. */
+  void storeOmittedRecords(Manifest manifest, SortedMap<Long, String> omitted) throws IOException {
+    // The store already has every record of the dead-letter sink.
+    if (omitted.isEmpty() || sinkName.equals(OutputQueries.DEAD_LETTER_SINK)) {
+      return;
+    }
     try (var lines =
         new LineWriter(
             store,

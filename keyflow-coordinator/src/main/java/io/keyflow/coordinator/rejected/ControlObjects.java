@@ -15,6 +15,7 @@ import io.keyflow.protocol.metadata.CompletedCheckpoint;
 import io.keyflow.protocol.rejected.OutputState;
 import io.keyflow.protocol.rejected.RefusedRecords;
 import io.keyflow.protocol.rejected.RejectedCatalog;
+import io.keyflow.protocol.rejected.RemoveRecords;
 import io.keyflow.protocol.rejected.Resubmission;
 import java.io.IOException;
 import java.nio.file.NoSuchFileException;
@@ -101,8 +102,20 @@ public final class ControlObjects {
     return idsBySink;
   }
 
-  String writeCatalog(String clusterId, long version, RejectedCatalog catalog) throws IOException {
-    return writeMessage(createName(clusterId, version, "catalog"), catalog);
+  /** Writes the catalog for {@code command}, with the resubmissions that its commit confirms. */
+  String writeCatalog(ClusterMetadata metadata, RemoveRecords command, RejectedCatalog catalog)
+      throws IOException {
+    RejectedCatalog.Builder listing =
+        catalog.toBuilder().setListedSequence(command.getCatalogVersion()).clearResubmissionNames();
+    for (Resubmission resubmission : metadata.getOutput().getResubmissionsList()) {
+      listing.addResubmissionNames(resubmission.getObjectName());
+    }
+    if (command.hasResubmission()) {
+      listing.addResubmissionNames(command.getResubmission().getObjectName());
+    }
+    return writeMessage(
+        createName(metadata.getClusterId(), command.getCatalogVersion(), "catalog"),
+        listing.build());
   }
 
   RejectedCatalog readCatalog(ClusterMetadata metadata) throws IOException {
@@ -129,6 +142,16 @@ public final class ControlObjects {
       }
     }
     return catalogs;
+  }
+
+  /** Returns whether several operations have tried to commit the catalog {@code version}. */
+  boolean hasCompetingCatalogs(String clusterId, long version) throws IOException {
+    return store
+            .listAllObjects(getPrefix(clusterId) + String.format(Locale.ROOT, "%012d-", version))
+            .stream()
+            .filter(object -> object.name().endsWith(".catalog"))
+            .count()
+        > 1;
   }
 
   /** Shows a cluster that continues without the log that the current catalog has committed. */
@@ -165,16 +188,25 @@ public final class ControlObjects {
         .orElse(0);
   }
 
-  /** Lists every resubmission of a cluster whose log is lost, oldest first. */
+  /**
+   * Lists the resubmissions of a cluster whose log is lost, oldest first, except those that its
+   * committed catalog shows not to have committed.
+   */
   List<Resubmission> listAllResubmissions(String clusterId) throws IOException {
+    RejectedCatalog catalog = readCommittedCatalog(clusterId);
     String prefix = getPrefix(clusterId);
     List<Resubmission> resubmissions = new ArrayList<>();
     for (CheckpointStore.ObjectInfo object : store.listAllObjects(prefix)) {
       Matcher matcher = FILE_NAME.matcher(object.name().substring(prefix.length()));
-      if (matcher.matches() && "replay".equals(matcher.group(2))) {
+      if (!matcher.matches() || !"replay".equals(matcher.group(2))) {
+        continue;
+      }
+      long sequence = Long.parseLong(requireNonNull(matcher.group(1)));
+      if (sequence > catalog.getListedSequence()
+          || catalog.getResubmissionNamesList().contains(object.name())) {
         resubmissions.add(
             Resubmission.newBuilder()
-                .setSequence(Long.parseLong(requireNonNull(matcher.group(1))))
+                .setSequence(sequence)
                 .setObjectName(object.name())
                 .setSizeBytes(object.sizeBytes())
                 .setIndexOffset(readIndexOffset(object))

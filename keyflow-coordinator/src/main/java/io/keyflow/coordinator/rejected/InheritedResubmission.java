@@ -3,7 +3,6 @@ package io.keyflow.coordinator.rejected;
 import io.keyflow.api.connector.CheckpointStore;
 import io.keyflow.protocol.manifest.Manifest;
 import io.keyflow.protocol.rejected.CheckpointRange;
-import io.keyflow.protocol.rejected.RemoveRecords;
 import io.keyflow.protocol.rejected.Resubmission;
 import io.keyflow.protocol.rejected.ResubmissionPosition;
 import io.keyflow.runtime.NodeEnvironment;
@@ -14,11 +13,10 @@ import java.util.Optional;
  * The resubmissions of a cluster whose log is lost, as one finished resubmission of its successor.
  * It is never applied, but a later restore that skips the input of its records lists them again.
  *
- * @param command adds the resubmission to the successor's log
  * @param position that of the successor's first checkpoint
  */
-public record InheritedResubmission(RemoveRecords command, ResubmissionPosition position) {
-  private static final long SEQUENCE = 1;
+public record InheritedResubmission(Resubmission resubmission, ResubmissionPosition position) {
+  static final long SEQUENCE = 1;
 
   /**
    * Returns empty if {@code predecessor} has no resubmission. Blocks.
@@ -37,11 +35,6 @@ public record InheritedResubmission(RemoveRecords command, ResubmissionPosition 
     if (!predecessor.hasResubmissions()) {
       return Optional.empty();
     }
-    // PredecessorRecords lists the unapplied resubmissions under this ID, so it cannot be
-    // superseded.
-    // Its resubmitted records get an unused ID, because equal records of one checkpoint are
-    // distinct.
-    long unappliedId = continued.getCheckpointId() + 1;
     String name =
         new ControlObjects(store, environment.getRandom())
             .createResubmissionName(clusterId, SEQUENCE);
@@ -50,25 +43,18 @@ public record InheritedResubmission(RemoveRecords command, ResubmissionPosition 
       predecessor.visitResubmissions(
           ResubmissionPosition.getDefaultInstance(),
           _ -> true,
-          (_, record) ->
-              writer.writeRecord(
-                  record.getCheckpointId() == unappliedId
-                      ? record.toBuilder().setCheckpointId(checkpointId - 1).build()
-                      : record));
+          (_, record) -> writer.writeRecord(record));
       resubmission = writer.commitResubmission(environment.getClock().getWallMillis());
     }
     return Optional.of(
         new InheritedResubmission(
-            RemoveRecords.newBuilder()
-                .setCatalogVersion(SEQUENCE)
-                .setResubmission(resubmission)
-                .build(),
+            resubmission,
             ResubmissionPosition.newBuilder()
                 .setSequence(SEQUENCE + 1)
                 .addAllSuperseded(continued.getInput().getResubmission().getSupersededList())
                 .addSuperseded(
                     CheckpointRange.newBuilder()
-                        .setAfterCheckpointId(unappliedId)
+                        .setAfterCheckpointId(continued.getCheckpointId())
                         .setBeforeCheckpointId(checkpointId))
                 .build()));
   }

@@ -30,8 +30,7 @@ public record RejectedFile(String name, long checkpointId, String sink, long siz
 
   /**
    * Returns the checkpoint up to which the files of {@code sink} are complete. Files that precede
-   * every retained checkpoint were published, or {@linkplain PredecessorRecords copied} by a
-   * restore.
+   * every retained checkpoint were published, or copied by a restore of a release up to 0.3.0.
    */
   static long getLastCheckpointId(ClusterMetadata metadata, String sink) {
     long firstRetainedId =

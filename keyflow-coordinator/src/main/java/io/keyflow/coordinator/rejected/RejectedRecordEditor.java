@@ -8,13 +8,13 @@ import io.keyflow.protocol.metadata.ClusterMetadata;
 import io.keyflow.protocol.rejected.RejectedCatalog;
 import io.keyflow.protocol.rejected.RemoveRecords;
 import io.keyflow.protocol.rejected.RemovedLines;
+import io.keyflow.protocol.rejected.Resubmission;
 import io.keyflow.protocol.rejected.ResubmissionPosition;
 import io.keyflow.protocol.rejected.ResubmittedRecord;
 import io.keyflow.runtime.Clock;
 import io.keyflow.runtime.NodeEnvironment;
 import java.io.IOException;
 import java.util.BitSet;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -103,15 +103,37 @@ public final class RejectedRecordEditor {
         return new Removal(Optional.empty(), 0, scan.skippedCount);
       }
       RemoveRecords.Builder command =
-          RemoveRecords.newBuilder()
-              .setBaseVersion(baseVersion)
-              .setCatalogVersion(version)
-              .setCatalogName(objects.writeCatalog(clusterId, version, catalog.build()));
+          RemoveRecords.newBuilder().setBaseVersion(baseVersion).setCatalogVersion(version);
       if (resubmission != null) {
         command.setResubmission(resubmission.commitResubmission(clock.getWallMillis()));
       }
+      command.setCatalogName(objects.writeCatalog(metadata, command.build(), catalog.build()));
       return new Removal(Optional.of(command.build()), scan.recordCount, scan.skippedCount);
     }
+  }
+
+  /**
+   * Returns the command with which a cluster's first checkpoint, {@code checkpointId}, starts its
+   * catalog, or empty if it needs none. The catalog releases the files that a failed restore of
+   * release 0.3.0 has copied.
+   */
+  public Optional<RemoveRecords> prepareFirstCatalog(
+      ClusterMetadata metadata, long checkpointId, Optional<Resubmission> inherited)
+      throws IOException {
+    RejectedCatalog.Builder catalog = RejectedCatalog.newBuilder();
+    for (RejectedFile file : RejectedFile.listAllFiles(store, metadata.getClusterId())) {
+      catalog.putCoveredCheckpointIds(file.sink(), checkpointId - 1);
+    }
+    if (catalog.getCoveredCheckpointIdsCount() == 0 && inherited.isEmpty()) {
+      return Optional.empty();
+    }
+    RemoveRecords.Builder command =
+        RemoveRecords.newBuilder().setCatalogVersion(InheritedResubmission.SEQUENCE);
+    inherited.ifPresent(command::setResubmission);
+    return Optional.of(
+        command
+            .setCatalogName(objects.writeCatalog(metadata, command.build(), catalog.build()))
+            .build());
   }
 
   /** Frees the space of removed records. It is safe with outdated metadata, and may be repeated. */
@@ -164,7 +186,7 @@ public final class RejectedRecordEditor {
     private final boolean resubmitsAmbiguous;
     private long recordCount;
     private long skippedCount;
-    private final Map<Long, Long> firstCheckpointIdsByDigest = new HashMap<>();
+    private final LegacyRepetitions repetitions = new LegacyRepetitions();
 
     Scan(
         Predicate<JsonNode> selection,
@@ -205,20 +227,6 @@ public final class RejectedRecordEditor {
       }
     }
 
-    /**
-     * Version 0.1.0, whose records have no timestamp, did not note that a restore read input again.
-     */
-    private boolean isRepetition(JsonNode record, ResubmittedRecord resubmitted) {
-      if (record.has("timestamp") || !record.has("partition")) {
-        return false;
-      }
-      Long firstId =
-          firstCheckpointIdsByDigest.putIfAbsent(
-              DigestMultiset.computeDigest(resubmitted.toBuilder().clearCheckpointId().build()),
-              resubmitted.getCheckpointId());
-      return firstId != null && firstId != resubmitted.getCheckpointId();
-    }
-
     private boolean takeRecord(JsonNode record, RejectedFile file) throws IOException {
       if (!selection.test(record)) {
         return false;
@@ -232,7 +240,7 @@ public final class RejectedRecordEditor {
             RecordJson.createResubmittedRecord(record, file.checkpointId());
         boolean isShared =
             positionCountsBySplitName.getOrDefault(resubmitted.getPartition(), 0L) > 1;
-        if (!isRepetition(record, resubmitted)) {
+        if (!repetitions.isRepetition(record, resubmitted)) {
           resubmission.writeRecord(
               resubmitted.toBuilder()
                   .setPartitionShared(isShared)

@@ -1,13 +1,17 @@
 package io.keyflow.coordinator.restore;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
 
 import io.keyflow.api.connector.CheckpointStore;
 import io.keyflow.checkpoint.DamagedObjects;
 import java.io.IOException;
-import java.util.List;
+import java.util.HexFormat;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.UUID;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 
 /**
  * The splits that were read, and that restores have dropped. They leave no position, but their held
@@ -22,6 +26,8 @@ public record DroppedSplits(long lastCheckpointId, Set<String> identities) {
 
   private static final String LOST_END_PREFIX = "end of ";
   private static final String COPY_PREFIX = "copy of ";
+  private static final Pattern NAME_SUFFIX =
+      Pattern.compile("([1-9][0-9]{0,17})(?:-[0-9a-f]{16})?");
 
   /** Returns the entry for the lost end of a split with that identity. */
   static String identifyLostEnd(String identity) {
@@ -43,9 +49,13 @@ public record DroppedSplits(long lastCheckpointId, Set<String> identities) {
   public static DroppedSplits readObjects(CheckpointStore store, String prefix) throws IOException {
     long lastId = 0;
     Set<String> identities = new TreeSet<>();
-    for (long id : listCheckpointIds(store, prefix)) {
-      lastId = Math.max(lastId, id);
-      String name = prefix + id;
+    for (CheckpointStore.ObjectInfo object : store.listAllObjects(prefix)) {
+      String name = object.name();
+      Matcher suffix = NAME_SUFFIX.matcher(name.substring(prefix.length()));
+      if (!suffix.matches()) {
+        continue;
+      }
+      lastId = Math.max(lastId, Long.parseLong(requireNonNull(suffix.group(1))));
       var _ =
           DamagedObjects.findDamage(
               store,
@@ -80,25 +90,21 @@ public record DroppedSplits(long lastCheckpointId, Set<String> identities) {
         : identities.contains(identifyCopy(identity));
   }
 
-  /** Replaces the objects with {@code prefix}, all of which this must include. Blocks. */
+  /**
+   * Adds these splits to the objects with {@code prefix}. No object is deleted, and one name has
+   * the content's digest, so a deposed leader removes no split. Release 0.3.0 reads only the other
+   * name. Blocks.
+   */
   public void writeObject(CheckpointStore store, String prefix) throws IOException {
-    if (lastCheckpointId == 0) {
+    DroppedSplits stored = readObjects(store, prefix);
+    DroppedSplits union = mergeWith(stored);
+    if (union.equals(stored)) {
       return;
     }
-    store.writeObject(prefix + lastCheckpointId, String.join("\n", identities).getBytes(UTF_8));
-    for (long id : listCheckpointIds(store, prefix)) {
-      if (id < lastCheckpointId) {
-        store.deleteObject(prefix + id);
-      }
-    }
-  }
-
-  private static List<Long> listCheckpointIds(CheckpointStore store, String prefix)
-      throws IOException {
-    return store.listAllObjects(prefix).stream()
-        .map(object -> object.name().substring(prefix.length()))
-        .filter(suffix -> suffix.matches("[1-9][0-9]{0,17}"))
-        .map(Long::valueOf)
-        .toList();
+    String name = prefix + union.lastCheckpointId;
+    byte[] content = String.join("\n", union.identities).getBytes(UTF_8);
+    long digest = UUID.nameUUIDFromBytes(content).getLeastSignificantBits();
+    store.writeObject(name + "-" + HexFormat.of().toHexDigits(digest), content);
+    store.writeObject(name, content);
   }
 }

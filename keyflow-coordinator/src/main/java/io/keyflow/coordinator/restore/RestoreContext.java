@@ -6,13 +6,13 @@ import io.keyflow.api.evolution.JobSchema;
 import io.keyflow.api.evolution.StageSchema;
 import io.keyflow.checkpoint.CheckpointReader;
 import io.keyflow.checkpoint.HeldEventReader;
-import io.keyflow.checkpoint.ManifestStore;
 import io.keyflow.checkpoint.ObjectNames;
 import io.keyflow.coordinator.config.JobDeployment;
 import io.keyflow.coordinator.config.LoadedJobs;
 import io.keyflow.coordinator.metadata.MetadataQueries;
 import io.keyflow.coordinator.operation.CoordinatorOperations;
 import io.keyflow.coordinator.status.WaitReason;
+import io.keyflow.coordinator.store.StoredCheckpoints;
 import io.keyflow.protocol.manifest.JobDescriptor;
 import io.keyflow.protocol.manifest.Manifest;
 import io.keyflow.protocol.metadata.ClusterMetadata;
@@ -21,6 +21,7 @@ import io.keyflow.runtime.NodeEnvironment;
 import java.io.IOException;
 import java.nio.file.NoSuchFileException;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
@@ -31,25 +32,44 @@ import java.util.random.RandomGenerator;
  * The cluster on which a restore runs. Thread-safe. The methods that read the store block.
  *
  * @param deployment the job that continues the restored state
+ * @param storedCheckpoints the one listing from which a restore without the log selects manifests.
+ *     A former owner's manifest can still arrive, and no step may see it unless all do
  */
 record RestoreContext(
     CoordinatorOperations operations,
     LoadedJobs jobs,
     JobDeployment deployment,
     Function<CheckpointReader, HeldEventReader> heldEventReaderFactory,
-    NodeEnvironment environment) {
+    NodeEnvironment environment,
+    StoredCheckpoints storedCheckpoints) {
   RestoreContext(
       CoordinatorOperations operations,
       LoadedJobs jobs,
       Function<CheckpointReader, HeldEventReader> heldEventReaderFactory,
       NodeEnvironment environment) {
-    this(operations, jobs, jobs.getConfiguredJob(), heldEventReaderFactory, environment);
+    this(
+        operations,
+        jobs,
+        jobs.getConfiguredJob(),
+        heldEventReaderFactory,
+        environment,
+        new StoredCheckpoints(List.of()));
+  }
+
+  RestoreContext withStoredCheckpoints(StoredCheckpoints listing) {
+    return new RestoreContext(
+        operations, jobs, deployment, heldEventReaderFactory, environment, listing);
   }
 
   RestoreContext loadJob(JobDescriptor job) throws IOException {
     try {
       return new RestoreContext(
-          operations, jobs, jobs.loadJob(job), heldEventReaderFactory, environment);
+          operations,
+          jobs,
+          jobs.loadJob(job),
+          heldEventReaderFactory,
+          environment,
+          storedCheckpoints);
     } catch (NoSuchFileException e) {
       throw new RestoreException(
           WaitReason.Code.JOB_UNAVAILABLE,
@@ -71,15 +91,11 @@ record RestoreContext(
   }
 
   /** Returns the highest manifest of a cluster without a log. */
-  Optional<String> findLastManifestName(Optional<String> clusterId) throws IOException {
-    if (clusterId.isEmpty()) {
-      return Optional.empty();
-    }
-    String prefix = ObjectNames.getClusterPrefix(clusterId.get());
-    return deployment.store().listAllObjects(prefix).stream()
-            .anyMatch(object -> ObjectNames.parseManifestId(object.name()).isPresent())
-        ? Optional.of(new ManifestStore(deployment.store()).findManifestName(prefix, null))
-        : Optional.empty();
+  Optional<String> findLastManifestName(Optional<String> clusterId) {
+    return clusterId
+        .map(id -> storedCheckpoints.selectNames(ObjectNames.getClusterPrefix(id)))
+        .map(names -> ObjectNames.indexManifests(names).lastEntry())
+        .map(Map.Entry::getValue);
   }
 
   /** Opens the highest checkpoint of a cluster without a log. */

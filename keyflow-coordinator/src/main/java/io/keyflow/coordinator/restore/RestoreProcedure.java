@@ -29,6 +29,7 @@ import io.keyflow.coordinator.operation.Takeover;
 import io.keyflow.coordinator.output.PublishedIds;
 import io.keyflow.coordinator.output.RemainingOutput;
 import io.keyflow.coordinator.status.WaitReason;
+import io.keyflow.coordinator.store.StoredCheckpoints;
 import io.keyflow.coordinator.store.TakeoverCheck;
 import io.keyflow.protocol.manifest.JobDescriptor;
 import io.keyflow.protocol.manifest.Manifest;
@@ -122,6 +123,24 @@ public final class RestoreProcedure {
       activity =
           Optional.of(takeoverCheck.checkStopped(metadata.getClusterId(), predecessorId.get()));
     }
+    // The takeover fails unless the store still has this listing after the owner is fenced.
+    StoredCheckpoints listing =
+        activity.isPresent()
+            ? activity.get().checkpoints()
+            : metadata.getCheckpointsCount() == 0
+                ? StoredCheckpoints.listStore(deployment.store())
+                : new StoredCheckpoints(List.of());
+    return new RestoreProcedure(context.withStoredCheckpoints(listing), takeoverCheck, storeFactory)
+        .restoreListedState(metadata, request, predecessorId, activity, progress);
+  }
+
+  private RestoreResult restoreListedState(
+      ClusterMetadata metadata,
+      RestoreRequest request,
+      Optional<String> predecessorId,
+      Optional<TakeoverCheck.Activity> activity,
+      OperationProgress progress)
+      throws IOException {
     RestorePlan plan =
         createPlan(
             request.addImportedPositions(readImportedPositions(request)), metadata, predecessorId);
@@ -162,7 +181,7 @@ public final class RestoreProcedure {
     try (CheckpointStore source = storeFactory.apply(request.uri())) {
       return Savepoints.isSavepoint(source)
           ? new ManifestStore(source)
-              .readManifest(Savepoints.MANIFEST_NAME).getImportedOffsetsList().stream()
+              .readManifest(Savepoints.findManifestName(source)).getImportedOffsetsList().stream()
                   .map(SplitOffset::fromMessage)
                   .toList()
           : List.of();
@@ -191,9 +210,10 @@ public final class RestoreProcedure {
   }
 
   private String findManifestWithoutLog(RestorePlan plan) throws IOException {
-    return manifests.findManifestName(
-        plan.predecessorId().map(ObjectNames::getClusterPrefix).orElse(ObjectNames.ROOT_PREFIX),
-        plan.request().checkpointId());
+    String prefix =
+        plan.predecessorId().map(ObjectNames::getClusterPrefix).orElse(ObjectNames.ROOT_PREFIX);
+    return manifests.selectManifestName(
+        context.storedCheckpoints().selectNames(prefix), plan.request().checkpointId());
   }
 
   private RestorePlan createPlan(
@@ -292,7 +312,7 @@ public final class RestoreProcedure {
               "%s is not a complete savepoint: the coordinator finds no %s there"
                   .formatted(uri, Savepoints.MANIFEST_NAME));
         }
-        return restoreManifest(source, Savepoints.MANIFEST_NAME);
+        return restoreManifest(source, Savepoints.findManifestName(source));
       }
     }
 

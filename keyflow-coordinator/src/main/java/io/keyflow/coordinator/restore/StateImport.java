@@ -26,6 +26,7 @@ import io.keyflow.protocol.manifest.SplitPosition;
 import io.keyflow.protocol.metadata.ClusterMetadata;
 import io.keyflow.protocol.metadata.CompleteCheckpoint;
 import io.keyflow.protocol.rejected.RemoveRecords;
+import io.keyflow.protocol.rejected.Resubmission;
 import io.keyflow.protocol.rejected.ResubmissionPosition;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -133,24 +134,28 @@ final class StateImport implements CheckpointImporter {
     dropDamagedCatalog();
     boolean isOfThisCluster = manifest.getClusterId().equals(clusterId);
     if (!restore.hasCheckpoints() && !isOfThisCluster) {
-      var predecessor = new PredecessorRecords(store, context.getRandom(), continued, clusterId);
-      keptCount += predecessor.copyRecords();
+      var predecessor = new PredecessorRecords(store, context.getRandom(), continued, checkpointId);
+      keptCount +=
+          addRecords(
+              manifest, predecessor.copyRecords(objectNames.apply(manifest.getObjectsCount())));
       checkDamage(predecessor.describeDamage());
     }
     if (!plan.isOwn()
         || !isOfThisCluster
         || manifest.getCheckpointId() != context.getDurableCheckpointId()) {
-      CheckpointObject kept =
-          keepSupersededRecords(plan, objectNames.apply(manifest.getObjectsCount()));
-      if (kept.getOutputsCount() > 0) {
-        manifest.addObjects(kept);
-        keptCount += kept.getOutputs(0).getRecordCount();
-      }
+      keptCount +=
+          addRecords(
+              manifest, keepSupersededRecords(plan, objectNames.apply(manifest.getObjectsCount())));
     }
     dropsReflectedInput = !plan.listDroppedIdentities().isEmpty();
     plan.listAllDrops().writeObject(store, DroppedSplits.getClusterPrefix(clusterId));
-    if (restore.findLostCluster().isPresent()) {
-      inheritResubmissions(continued, clusterId, checkpointId);
+    if (!restore.hasCheckpoints()) {
+      removal =
+          new RejectedRecordEditor(store, context.environment())
+              .prepareFirstCatalog(
+                  restore.metadata(),
+                  checkpointId,
+                  inheritResubmissions(continued, clusterId, checkpointId));
     }
     if (restore.request().selectsOlderState()) {
       replacedSplits = plan.reachable().manifest().getInput().getSplitsList();
@@ -168,6 +173,15 @@ final class StateImport implements CheckpointImporter {
             keptCount,
             List.of()));
     return manifest.build();
+  }
+
+  /** Returns the number of rejected records in {@code object}. */
+  private static long addRecords(Manifest.Builder manifest, CheckpointObject object) {
+    if (object.getOutputsCount() == 0) {
+      return 0;
+    }
+    manifest.addObjects(object);
+    return object.getOutputs(0).getRecordCount();
   }
 
   private ImportPlan planImport(InputPlan input, String clusterId, long checkpointId)
@@ -293,18 +307,19 @@ final class StateImport implements CheckpointImporter {
     return object;
   }
 
-  private void inheritResubmissions(Manifest continued, String clusterId, long checkpointId)
-      throws IOException {
+  private Optional<Resubmission> inheritResubmissions(
+      Manifest continued, String clusterId, long checkpointId) throws IOException {
+    Optional<String> lostClusterId = restore.findLostCluster();
+    if (lostClusterId.isEmpty()) {
+      return Optional.empty();
+    }
     StoredRecords predecessor =
-        StoredRecords.openWithoutLog(
-            store, context.getRandom(), restore.findLostCluster().orElseThrow());
-    Optional<InheritedResubmission> resubmission =
+        StoredRecords.openWithoutLog(store, context.getRandom(), lostClusterId.get());
+    Optional<InheritedResubmission> inherited =
         InheritedResubmission.copyResubmissions(
             predecessor, continued, store, context.environment(), clusterId, checkpointId);
-    if (resubmission.isPresent()) {
-      removal = Optional.of(resubmission.get().command());
-      resubmissionPosition = resubmission.get().position();
-    }
+    inherited.ifPresent(resubmission -> resubmissionPosition = resubmission.position());
+    return inherited.map(InheritedResubmission::resubmission);
   }
 
   private void checkDamage(List<String> descriptions) throws IOException {

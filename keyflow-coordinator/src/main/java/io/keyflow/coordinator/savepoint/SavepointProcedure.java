@@ -3,7 +3,7 @@ package io.keyflow.coordinator.savepoint;
 import io.keyflow.api.connector.CheckpointStore;
 import io.keyflow.checkpoint.CheckpointCopier;
 import io.keyflow.checkpoint.ManifestStore;
-import io.keyflow.checkpoint.Savepoints;
+import io.keyflow.checkpoint.SavepointWriter;
 import io.keyflow.checkpoint.SegmentCopier;
 import io.keyflow.checkpoint.SegmentSets;
 import io.keyflow.coordinator.metadata.MetadataQueries;
@@ -69,23 +69,21 @@ public final class SavepointProcedure {
         progress.startPhase("copying state");
         Manifest original =
             new ManifestStore(store).readManifest(pin.checkpoint().getManifestName());
+        var writer = new SavepointWriter(target, environment.getRandom().nextLong());
         Manifest copy =
             createObjectCopier(original, progress)
-                .copyObjects(target, index -> Savepoints.getObjectName(original, index));
+                .copyObjects(target, index -> writer.getObjectName(original, index));
         createSegmentCopier(original, progress).copySegments(target);
         progress.startPhase("publishing output");
         waitUntilPublished(copy.getCheckpointId());
         progress.startPhase("copying rejected records");
         CheckpointObject records =
             StoredRecords.openWithLog(store, environment.getRandom(), operations.getMetadata())
-                .copyToSavepoint(
-                    copy, target, Savepoints.getObjectName(copy, copy.getObjectsCount()));
+                .copyToSavepoint(copy, target, writer.getObjectName(copy, copy.getObjectsCount()));
         SavepointMarkers.writeMarker(store, copy);
         DroppedSplits.readObjects(store, DroppedSplits.getClusterPrefix(copy.getClusterId()))
             .writeObject(target, DroppedSplits.SAVEPOINT_PREFIX);
-        new ManifestStore(target)
-            .writeManifest(
-                Savepoints.MANIFEST_NAME, copy.toBuilder().setRejectedRecords(records).build());
+        writer.commitManifest(copy.toBuilder().setRejectedRecords(records).build());
 
         environment
             .getEventLog()

@@ -6,6 +6,7 @@ import io.keyflow.coordinator.balance.LoadMonitor;
 import io.keyflow.coordinator.checkpoint.CheckpointController;
 import io.keyflow.coordinator.checkpoint.CheckpointRetention;
 import io.keyflow.coordinator.checkpoint.ClusterBootstrap;
+import io.keyflow.coordinator.checkpoint.ImportCanceller;
 import io.keyflow.coordinator.control.ControlServer;
 import io.keyflow.coordinator.control.WorkerConnection;
 import io.keyflow.coordinator.deployment.DeploymentController;
@@ -171,6 +172,7 @@ public final class LeaderSession implements ControlServer.Listener {
             deployments,
             attempts,
             retention,
+            new ImportCanceller(context, commands::isImporting),
             heldEvents,
             reconfiguration,
             featureLevels,

@@ -89,6 +89,10 @@ final class StoreClaim {
 
   /** Once the members have changed, each runs only at the address that the log has for it. */
   private ClusterLocation observeLocation(ClusterMetadata metadata) {
+    return observeLocation(configured, metadata);
+  }
+
+  static ClusterLocation observeLocation(ClusterLocation configured, ClusterMetadata metadata) {
     return hasChangedMembers(metadata.getCoordinators())
         ? configured.toBuilder()
             .clearCoordinators()
@@ -107,8 +111,12 @@ final class StoreClaim {
     Map<String, List<String>> otherRecords = new TreeMap<>(owners.listRecords());
     List<String> ownRecords = requireNonNullElse(otherRecords.remove(clusterId), List.of());
     if (!isTakeover && !otherRecords.isEmpty()) {
-      isReplaced = ownRecords.isEmpty();
-      return withdrawClaim(metadata, otherRecords.keySet().iterator().next());
+      String ownerId = otherRecords.keySet().iterator().next();
+      isReplaced = ownRecords.isEmpty() || owners.hasLaterCheckpoint(ownerId, metadata);
+      if (isReplaced) {
+        owners.deleteObjects(ownRecords); // A late record would keep the successor from saving.
+      }
+      return withdrawClaim(metadata, ownerId);
     }
     boolean isRecorded = false;
     for (String name : ownRecords) {
@@ -119,7 +127,16 @@ final class StoreClaim {
       Optional<StoreOwner> stored = owners.readRecord(name);
       Optional<WaitReason> successor = findSuccessor(metadata, name, stored);
       if (!isTakeover && metadata.getCheckpointsCount() > 0 && successor.isPresent()) {
-        isReplaced = ownRecords.size() == 1;
+        isReplaced =
+            ownRecords.size() == 1
+                || stored.filter(other -> hasLaterAttempt(other, metadata)).isPresent();
+        if (isReplaced) {
+          ClusterLocation location = getLocation(metadata);
+          owners.deleteObjects(
+              ownRecords.stream()
+                  .filter(own -> !own.equals(name) && StoreOwners.isNamedAfter(own, location))
+                  .toList());
+        }
         return successor;
       }
       if (stored.isPresent() && isAhead(stored.get(), metadata)) {
@@ -182,6 +199,12 @@ final class StoreClaim {
     return stored.getTerm() > term
         || (stored.getTerm() == term && stored.getLeaderId() != leaderId)
         || stored.getAttempt() > metadata.getAttempt().getNumber();
+  }
+
+  /** Returns whether a copy of this cluster that wrote {@code stored} has run after it (C9). */
+  static boolean hasLaterAttempt(StoreOwner stored, ClusterMetadata metadata) {
+    return stored.getAttempt()
+        > Math.max(metadata.getAttempt().getNumber(), metadata.getMinAttempt());
   }
 
   /** Only an ID for an upload counts, because an old log allocates the others too (M8). */

@@ -6,6 +6,8 @@ import io.keyflow.api.codec.ByteWriter;
 import io.keyflow.api.connector.CheckpointStore;
 import io.keyflow.checkpoint.ObjectNames;
 import io.keyflow.checkpoint.OwnerRecords;
+import io.keyflow.coordinator.metadata.MetadataQueries;
+import io.keyflow.protocol.metadata.ClusterMetadata;
 import io.keyflow.protocol.ownership.ClusterLocation;
 import io.keyflow.protocol.ownership.StoreOwner;
 import java.io.IOException;
@@ -55,6 +57,18 @@ final class StoreOwners {
   /** Returns the IDs of the clusters that have a record, except {@code clusterId}. */
   List<String> listOtherOwners(String clusterId) throws IOException {
     return listRecords().keySet().stream().filter(id -> !id.equals(clusterId)).toList();
+  }
+
+  /**
+   * Returns whether the cluster {@code otherId} has saved a later checkpoint than {@code metadata}
+   * has. It has then replaced that cluster for good, also if a late record of that one has arrived.
+   */
+  boolean hasLaterCheckpoint(String otherId, ClusterMetadata metadata) throws IOException {
+    long durableId = MetadataQueries.getDurableCheckpointId(metadata).value();
+    return metadata.getCheckpointsCount() > 0
+        && StoredCheckpoints.listLaterCheckpoints(store, otherId, durableId)
+            .listOtherClusters(metadata.getClusterId())
+            .contains(otherId);
   }
 
   /** See {@link OwnerRecords#readRecord}. */

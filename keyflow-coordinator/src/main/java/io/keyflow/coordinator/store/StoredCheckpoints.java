@@ -31,6 +31,10 @@ public record StoredCheckpoints(List<String> names) {
             .toList());
   }
 
+  public List<String> selectNames(String prefix) {
+    return names.stream().filter(name -> name.startsWith(prefix)).toList();
+  }
+
   /** Returns the clusters, other than {@code clusterId}, that have a manifest. */
   List<String> listOtherClusters(String clusterId) {
     return names.stream()

@@ -134,6 +134,20 @@ class OutputPublisherTest {
         .satisfies(object -> assertThat(object.name()).endsWith(".started"));
   }
 
+  /** A successor may have published that checkpoint, and stored more records under that name. */
+  @Test
+  void deposedLeaderStoresNoOmittedRecords() throws IOException {
+    leader.completeCheckpoint(1, Map.of("alerts", List.of("bad", "a")));
+    leader.runForSeconds(1);
+    alerts.onPublish = () -> leader.isLogWritable = false;
+
+    var _ = leader.refusedOutput.setAsideOutput(leader.operations, "alerts");
+    leader.runForSeconds(5);
+
+    assertThat(alerts.calls).containsExactly("1 a");
+    assertThat(leader.store.listAllObjects("rejected/")).isEmpty();
+  }
+
   private String getWaitMessage() {
     return leader.publisher.getWaitReasons().getFirst().message();
   }

@@ -3,6 +3,7 @@ package io.keyflow.coordinator.output;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.keyflow.checkpoint.CheckpointReader;
 import io.keyflow.checkpoint.ManifestStore;
 import io.keyflow.checkpoint.OutputRecords;
 import io.keyflow.checkpoint.Resubmissions;
@@ -13,6 +14,7 @@ import io.keyflow.coordinator.rejected.RecordSelection;
 import io.keyflow.coordinator.rejected.RejectedRecordEditor;
 import io.keyflow.coordinator.rejected.RejectedRecordLister;
 import io.keyflow.coordinator.rejected.Removal;
+import io.keyflow.protocol.manifest.CheckpointObject;
 import io.keyflow.protocol.manifest.Manifest;
 import io.keyflow.protocol.metadata.ClusterMetadata;
 import io.keyflow.protocol.metadata.CompletedCheckpoint;
@@ -178,25 +180,21 @@ class RejectedRecordStoreTest {
     Manifest.Builder restored =
         Manifest.newBuilder().setClusterId(OutputFixture.CLUSTER_ID).setCheckpointId(4);
     restored.getInputBuilder().getResubmissionBuilder().setSequence(2);
-    leader.store.writeObject(
-        "rejected/successor/000000000003.jsonl",
-        createLine(9, "of a restore that failed").getBytes(UTF_8));
 
-    long copiedCount =
-        new PredecessorRecords(
-                leader.store, leader.environment.getRandom(), restored.build(), "successor")
-            .copyRecords();
+    CheckpointObject copies =
+        new PredecessorRecords(leader.store, leader.environment.getRandom(), restored.build(), 6)
+            .copyRecords("copies");
 
-    ClusterMetadata successor =
-        ClusterMetadata.newBuilder()
-            .setClusterId("successor")
-            .addCheckpoints(CompletedCheckpoint.newBuilder().setCheckpointId(1_000_000))
-            .build();
-    assertThat(copiedCount).isEqualTo(3);
-    assertThat(lister.listRecords(successor, RecordSelection.ALL, null, 10, true).records())
+    List<String> lines = new ArrayList<>();
+    new CheckpointReader(leader.store, Manifest.newBuilder().addObjects(copies).build())
+        .readOutput(OutputRecords.REJECTED_SINK, (_, line) -> lines.add(new String(line, UTF_8)));
+    rejectRecords(6, lines.toArray(String[]::new));
+    assertThat(
+            lister.listRecords(leader.getMetadata(), RecordSelection.ALL, null, 10, true).records())
+        .filteredOn(record -> record.path("id").asString().startsWith("6-"))
         .allMatch(record -> record.path("replayable").asBoolean())
         .map(record -> record.path("offset").asLong())
-        .containsExactly(0L, 2L, 3L);
+        .containsExactlyInAnyOrder(0L, 2L, 3L);
   }
 
   @Test

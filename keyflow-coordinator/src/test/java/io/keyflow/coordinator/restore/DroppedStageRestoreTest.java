@@ -59,6 +59,7 @@ class DroppedStageRestoreTest extends RestoreScenario {
     Manifest.Builder manifest = manifests.readManifest(Savepoints.MANIFEST_NAME).toBuilder();
     var schema = new JobSchema(List.of(new StageSchema("stock", List.of(), 3)), 3);
     manifest.getJobBuilder().setSchema(ByteString.copyFrom(schema.toBytes()));
-    manifests.writeManifest(Savepoints.MANIFEST_NAME, manifest.build());
+    manifests.writeManifest(
+        Savepoints.findManifestName(services.getStore("savepoint")), manifest.build());
   }
 }

@@ -54,9 +54,10 @@ class InitialRestoreTest extends RestoreScenario {
     switch (code) {
       case JOB_INCOMPATIBLE -> {
         var manifests = new ManifestStore(savepoint);
-        Manifest.Builder manifest = manifests.readManifest(Savepoints.MANIFEST_NAME).toBuilder();
+        Manifest.Builder manifest =
+            manifests.readManifest(Savepoints.findManifestName(savepoint)).toBuilder();
         manifest.getJobBuilder().setSchema(ByteString.copyFromUtf8("another schema"));
-        manifests.writeManifest(Savepoints.MANIFEST_NAME, manifest.build());
+        manifests.writeManifest(Savepoints.findManifestName(savepoint), manifest.build());
       }
       case SOURCE_DATA_LOST -> services.splitIdentity = "mirror";
       case SOURCE_UNAVAILABLE -> {
@@ -64,7 +65,8 @@ class InitialRestoreTest extends RestoreScenario {
         outage.activate();
         services.sourceFactory = () -> services.source.createNodeView(outage);
       }
-      case CHECKPOINT_UNREADABLE -> savepoint.writeObject(Savepoints.MANIFEST_NAME, new byte[100]);
+      case CHECKPOINT_UNREADABLE ->
+          savepoint.writeObject(Savepoints.findManifestName(savepoint), new byte[100]);
       default -> services.getStore("empty").writeObject("checkpoints/other/object", new byte[1]);
     }
     cluster = new RestoreFixture(services, "second", "empty", EMPTY_LOG, INITIAL_SAVEPOINT);

@@ -102,7 +102,7 @@ class RestoredRecordsTest extends RestoreScenario {
     cluster.writeSavepoint("savepoint");
     var manifests = new ManifestStore(services.getStore("savepoint"));
     manifests.writeManifest(
-        Savepoints.MANIFEST_NAME,
+        Savepoints.findManifestName(services.getStore("savepoint")),
         manifests.readManifest(Savepoints.MANIFEST_NAME).toBuilder()
             .clearRejectedRecords()
             .setClusterId("other")
@@ -712,7 +712,7 @@ class RestoredRecordsTest extends RestoreScenario {
           block.getPosition());
       var manifests = new ManifestStore(savepoint);
       manifests.writeManifest(
-          Savepoints.MANIFEST_NAME,
+          Savepoints.findManifestName(savepoint),
           manifests.readManifest(Savepoints.MANIFEST_NAME).toBuilder()
               .setRejectedRecords(writer.commitObject())
               .build());

@@ -27,6 +27,8 @@ import java.util.Optional;
 import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** C8. */
 class StoreOwnershipTest {
@@ -171,6 +173,38 @@ class StoreOwnershipTest {
         WaitReason.Code.STORE_NOT_OWNED,
         "belongs to cluster new");
     assertThat(listOwners()).containsExactly("new");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void replacedClusterWithdrawsARecordThatArrivesAfterTheTakeover(boolean isCopy)
+      throws IOException {
+    startProduction();
+    String lateName = store.listAllObjects("owners/").getFirst().name();
+    byte[] lateRecord = store.readObject(lateName);
+    var claim = new StoreClaim(store, STAGING, 6, 2);
+    ClusterMetadata.Builder successor =
+        RUNNING_CLUSTER.toBuilder().setClusterId(isCopy ? "old" : "new");
+    assertThat(claim.renewClaim(successor.build(), true)).isEmpty();
+    successor
+        .setLocation(claim.getLocation(successor.build()))
+        .setLastUploadCheckpointId(1_000_007);
+    successor.getCheckpointsBuilder(0).setCheckpointId(1_000_007);
+    successor.getAttemptBuilder().setNumber(1_000_001);
+    writeManifest(successor.getClusterId(), 1_000_007);
+    assertThat(claim.renewClaim(successor.build(), false)).isEmpty();
+    store.writeObject(lateName, lateRecord);
+    assertThat(claim.renewClaim(successor.build(), false)).isPresent();
+    ClusterMetadata replaced =
+        RUNNING_CLUSTER.toBuilder()
+            .setLocation(productionClaim.getLocation(RUNNING_CLUSTER))
+            .build();
+    var nextLeaderClaim = new StoreClaim(store, PRODUCTION, 6, 3);
+
+    assertThat(nextLeaderClaim.renewClaim(replaced, false)).isPresent();
+
+    assertThat(nextLeaderClaim.isReplaced()).isTrue();
+    assertThat(claim.renewClaim(successor.build(), false)).isEmpty();
   }
 
   @Test

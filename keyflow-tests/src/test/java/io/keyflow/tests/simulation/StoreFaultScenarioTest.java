@@ -7,7 +7,10 @@ import io.keyflow.checkpoint.ObjectNames;
 import io.keyflow.coordinator.operation.CoordinatorOperations;
 import io.keyflow.coordinator.status.ClusterStatus;
 import io.keyflow.coordinator.status.WaitReason;
+import io.keyflow.coordinator.store.TakeoverCheck;
 import io.keyflow.protocol.control.HeldEventsRequest;
+import io.keyflow.protocol.ownership.ClusterLocation;
+import io.keyflow.tests.simulation.cluster.SimulatedCoordinator;
 import java.io.IOException;
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
@@ -46,6 +49,37 @@ class StoreFaultScenarioTest extends SimulationScenario {
     cluster.getStore().getObjectNames().remove(SUCCESSOR_RECORD);
     driver.verifyFinalState();
     assertThat(backend.isJobSuspended()).isFalse();
+  }
+
+  @Test
+  void clusterWithoutALeaderIsNotTakenOver() {
+    startClusterWithoutLeader();
+    var check =
+        new TakeoverCheck(
+            cluster.getStore(),
+            ClusterLocation.getDefaultInstance(),
+            Duration.ZERO,
+            events::runFor);
+
+    assertThatThrownBy(() -> check.checkStopped("successor", cluster.getMetadata().getClusterId()))
+        .hasMessageContaining("still running");
+
+    assertThat(cluster.isServing()).isTrue();
+  }
+
+  @Test
+  void replacedClusterWithoutALeaderAnswersNoQueryUntilItOwnsTheStoreAgain() throws IOException {
+    startClusterWithoutLeader();
+    cluster.getStore().getObjectNames().removeIf(name -> name.startsWith("owners/"));
+    cluster.getStore().writeObject(SUCCESSOR_RECORD, new byte[0]);
+
+    runForSeconds(4);
+
+    assertThat(cluster.isServing()).isFalse();
+    assertThat(cluster.probeAllKeys()).isFalse();
+    cluster.getStore().getObjectNames().remove(SUCCESSOR_RECORD);
+    runForSeconds(4);
+    assertThat(cluster.isServing()).isTrue();
   }
 
   @Test
@@ -127,5 +161,18 @@ class StoreFaultScenarioTest extends SimulationScenario {
                     leader ->
                         leader.submitHeldEventsRequest(HeldEventsRequest.getDefaultInstance())))
         .hasMessageContaining("the job is stopped");
+  }
+
+  private void startClusterWithoutLeader() {
+    startCluster(3);
+    cluster.getCoordinators().forEach(SimulatedCoordinator::startOwnerMonitor);
+    cluster
+        .getNetwork()
+        .blockPaths(
+            (source, destination) ->
+                source.startsWith("coordinator") && destination.startsWith("coordinator"),
+            PERMANENT);
+    runForSeconds(10);
+    assertThat(cluster.isServing()).isTrue();
   }
 }

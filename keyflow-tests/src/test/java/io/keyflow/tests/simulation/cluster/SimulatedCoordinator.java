@@ -164,6 +164,11 @@ public final class SimulatedCoordinator {
     return warmUp;
   }
 
+  /** Starts the checks of the store's owner, which only the scenarios of a takeover need. */
+  public void startOwnerMonitor() {
+    coordinator.startOwnerMonitor();
+  }
+
   public CoordinatorOperations getOperations() {
     return coordinator;
   }
