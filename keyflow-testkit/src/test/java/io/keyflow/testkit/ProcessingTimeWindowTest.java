@@ -10,6 +10,7 @@ import io.keyflow.api.time.EventTime;
 import io.keyflow.api.time.TimeDomain;
 import io.keyflow.api.window.WindowResult;
 import io.keyflow.api.window.Windows;
+import io.keyflow.testsupport.ExpectedFailure;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -70,6 +71,13 @@ class ProcessingTimeWindowTest {
   }
 
   @Test
+  @ExpectedFailure(bug = "processing-window-repeated", message = "to contain exactly")
+  void neverReopensAWindowAfterTheClockHasSteppedBackByOverASecond() {
+    assertThat(runWithClockStep(Windows.ofTumbling(ofMillis(100)), 1500))
+        .containsExactly(formatResult(0, 100, 1), formatResult(100, 200, 2));
+  }
+
+  @Test
   void passesItsResultsToLaterWindowsBeforeTheEndOfBoundedInput() {
     Windows windows = Windows.ofTumbling(ofMillis(100));
     Job job =
@@ -105,10 +113,14 @@ class ProcessingTimeWindowTest {
   }
 
   private static List<String> runWithClockStep(Windows windows) {
+    return runWithClockStep(windows, 150);
+  }
+
+  private static List<String> runWithClockStep(Windows windows, long stepMillis) {
     try (JobHarness first = createHarness(windows);
         JobHarness second = createHarness(windows)) {
       first.sendRecord("events", new TimedEvent("a", 0, 1).toJson());
-      first.advanceTime(ofMillis(150));
+      first.advanceTime(ofMillis(stepMillis));
       second.restoreCheckpoint(first.takeCheckpoint());
       second.sendRecord("events", new TimedEvent("a", 0, 2).toJson());
       second.advanceTime(ofMillis(300));

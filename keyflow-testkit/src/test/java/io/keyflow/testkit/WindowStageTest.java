@@ -77,6 +77,31 @@ class WindowStageTest {
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(longs = {0, -1000, 1_000_000_000_000_000L})
+  void removesAWindowWithoutAMergerAfterItsTimerIsRejected(long firstTime) {
+    Windows tumbling = Windows.ofTumbling(ofMillis(10));
+    for (Windows windows : List.of(tumbling, tumbling.withRetention(ofMillis(10)))) {
+      Job job =
+          builder ->
+              TimedEvent.writeWithTimestamps(
+                  TimedEvent.readKeyed(builder, "events")
+                      .aggregateWindows(
+                          "ids", windows, Codecs.LONG, () -> 0L, (_, event) -> event.id())
+                      .withFailurePolicy(FailurePolicy.REJECT)
+                      .map(result -> Long.toString(100 / (result.value() - firstTime - 10))));
+      try (var harness = new JobHarness(job)) {
+        sendEvents(harness, "events", firstTime, firstTime + 10, firstTime + 20);
+
+        harness.advanceWatermark(firstTime + 100);
+
+        assertThat(TimedEvent.listOutput(harness)).hasSize(2);
+        assertThat(harness.getRejectedRecords()).hasSize(1);
+        assertThat(harness.queryJson("ids", "k")).isEmpty();
+      }
+    }
+  }
+
   @Test
   void finishesLongChainsOfTimersAtTheEndOfBoundedInput() {
     Job job =

@@ -89,6 +89,8 @@ final class FixedWindowFunction<T, A> extends WindowFunction<T, A> {
       fireTimer(time, closing, context);
     } else if (closing != null) {
       closeRejectedWindow(closing, context);
+    } else {
+      removeRejectedWindow(time, context.get(aggregatesByStart));
     }
     // A marker must not fail for a later window, because it is not replaced.
     int maxCount = TimerChain.isMarker(time) ? 1 : MAX_WINDOWS_PER_CALL;
@@ -221,6 +223,22 @@ final class FixedWindowFunction<T, A> extends WindowFunction<T, A> {
       // The rejected timer reports this failure of the merger, and the window has no result.
     }
     removeWindow(window.start() - retentionMillis, aggregates);
+  }
+
+  /** Removes the whole window that the rejected timer of {@code marker} would have removed. */
+  private void removeRejectedWindow(long marker, MapState<Long, A> aggregates) {
+    // A marker has the low 48 bits of its timer, which identify any time before the year 10,000.
+    long start = getWindowEnd(marker - Long.MIN_VALUE) - grid.sizeMillis() - retentionMillis;
+    List<Long> starts = new ArrayList<>();
+    if (aggregates.get(start) != null) {
+      starts.add(start);
+    } else {
+      aggregates.forEach((otherStart, _) -> starts.add(otherStart));
+    }
+    starts.stream()
+        .filter(other -> TimerChain.toMarker(getRemovalTime(other + grid.sizeMillis())) == marker)
+        .findFirst()
+        .ifPresent(aggregates::remove);
   }
 
   private static void removeWindow(long start, MapState<Long, ?> aggregates) {
