@@ -8,6 +8,7 @@ import io.keyflow.protocol.backup.InheritedCopies;
 import io.keyflow.protocol.backup.SessionStart;
 import io.keyflow.protocol.id.AttemptId;
 import io.keyflow.protocol.id.CheckpointId;
+import io.keyflow.runtime.events.EventLog;
 import io.keyflow.runtime.transport.Connection;
 import io.keyflow.runtime.transport.ConnectionHandler;
 import io.keyflow.state.DetachedKeyGroup;
@@ -44,6 +45,7 @@ final class BackupHolder {
   private static final int DROPPED_SIZE_CHECK_COUNT = 300;
 
   private final BackupMemory memory;
+  private final EventLog eventLog;
 
   private final Map<Long, OwnerConnection> connectionsByOwner = new LinkedHashMap<>();
   private final List<BackupSession> sessions = new ArrayList<>();
@@ -65,7 +67,8 @@ final class BackupHolder {
   private boolean isLogEnabled;
   private CheckpointId replicatedCheckpointId = CheckpointId.NONE;
 
-  BackupHolder(BackupStages job, BackupMemory memory) {
+  BackupHolder(BackupStages job, BackupMemory memory, EventLog eventLog) {
+    this.eventLog = eventLog;
 
     this.memory = memory;
     this.job = job;
@@ -174,6 +177,16 @@ final class BackupHolder {
 
   void inheritCopies(BackupSession session, InheritedCopies inherited) throws IOException {
     inheritances.addInheritance(sessions, session, inherited);
+  }
+
+  /** The caller closes the connection, after which the owner sends new seeds. */
+  void reportGap(long owner, GapDetector.GapException gap) {
+    String incarnation = Long.toHexString(owner);
+    LOG.error(
+        "Dropping the incomplete backup of incarnation {}: {}", incarnation, gap.getMessage());
+    eventLog.recordEvent(
+        "backup_gap_detected",
+        Map.of("owner", incarnation, "cause", String.valueOf(gap.getMessage())));
   }
 
   void removeConnection(OwnerConnection connection) {

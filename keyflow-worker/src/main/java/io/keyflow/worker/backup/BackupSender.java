@@ -16,6 +16,7 @@ import io.keyflow.protocol.id.CheckpointId;
 import io.keyflow.protocol.id.OwnershipEpoch;
 import io.keyflow.runtime.events.EventLog;
 import io.keyflow.runtime.transport.Transport;
+import io.keyflow.state.SnapshotBlock;
 import io.keyflow.worker.task.BackupFeed.TaskChanges;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -52,6 +53,11 @@ final class BackupSender {
   private final Map<Long, BackupStream> streamsByHolder = new LinkedHashMap<>();
   private List<BackupStream> futureOwnerStreams = List.of();
   private int stageCount;
+
+  /** Of all that the tasks have captured in the attempt, whether or not a stream has sent it. */
+  private List<DeltaIds> deltaIdsByStage = List.of();
+
+  private CheckpointId handoffBarrierId = CheckpointId.NONE;
 
   /** What the sessions of the attempt say about its job. */
   private SessionStart jobSession = SessionStart.getDefaultInstance();
@@ -92,6 +98,7 @@ final class BackupSender {
   /** Must precede {@link #startAttempt}, unless there are no streams. */
   void setJob(BackupStages job, List<Integer> addedStageIndexes) {
     stageCount = job.stages().size();
+    resetDeltaIds();
     jobSession =
         SessionStart.newBuilder()
             .setJobFingerprint(job.jobFingerprint())
@@ -106,6 +113,7 @@ final class BackupSender {
     restoreCheckpointId = checkpointId;
     latestBarrierId = checkpointId;
     awaited = null;
+    resetDeltaIds();
     continued.forEach(backup -> getOrCreateStream(backup.getHolder()));
     Map<Long, BitSet> keyGroupsByHolder =
         continued.stream()
@@ -193,6 +201,7 @@ final class BackupSender {
    * (M7). A holder outside the plan is continued only for key groups that no planned holder has.
    */
   void inheritBackups(CheckpointId barrierId, List<BackupTarget> backups) {
+    handoffBarrierId = barrierId;
     streamsByHolder.values().forEach(BackupStream::clearInheritedCopies);
     var inherited = new BitSet();
     for (BackupTarget backup : backups) {
@@ -217,8 +226,11 @@ final class BackupSender {
     try (var changes = new SharedChanges(task.changes())) {
       if (taskAttempt.equals(attempt)) {
         latestBarrierId = CheckpointId.max(latestBarrierId, task.checkpointId());
-        streamsByHolder.values().forEach(stream -> stream.sendChanges(task, changes));
-        futureOwnerStreams.forEach(stream -> stream.sendChanges(task, changes));
+        long[] previousDeltaIds = recordDeltas(task);
+        streamsByHolder
+            .values()
+            .forEach(stream -> stream.sendChanges(task, changes, previousDeltaIds));
+        futureOwnerStreams.forEach(stream -> stream.sendChanges(task, changes, previousDeltaIds));
         onStreamsChanged();
       }
     }
@@ -230,11 +242,16 @@ final class BackupSender {
     if (checkpoint.attempt().equals(attempt)
         && !latestBarrierId.isAfter(checkpoint.checkpointId())) {
       List<BackupStream> streams = List.copyOf(streamsByHolder.values());
-      streams.forEach(stream -> stream.sendCheckpointEnd(checkpoint));
+      streams.forEach(stream -> stream.sendCheckpointEnd(checkpoint, deltaIdsByStage));
       openDueLinks();
       awaited = new AwaitedCheckpoint(checkpoint.checkpointId(), streams, receiver);
       onStreamsChanged();
     }
+  }
+
+  /** Returns, by stage, what complete copies of {@code keyGroups} sum to (M12). */
+  List<Long> sumDeltaIds(BitSet keyGroups) {
+    return deltaIdsByStage.stream().map(deltaIds -> deltaIds.sumIds(keyGroups)).toList();
   }
 
   /** Returns the backups that have been sent some of {@code keyGroups} up to the latest barrier. */
@@ -263,6 +280,27 @@ final class BackupSender {
     streamsByHolder.values().forEach(BackupStream::close);
     streamsByHolder.clear();
     onStreamsChanged();
+  }
+
+  private void resetDeltaIds() {
+    deltaIdsByStage = Stream.generate(DeltaIds::new).limit(stageCount).toList();
+  }
+
+  /** Returns the barrier that each block of {@code task} follows. */
+  private long[] recordDeltas(TaskChanges task) {
+    DeltaIds deltaIds = deltaIdsByStage.get(task.stageIndex());
+    deltaIds.setIds(task.interruptedKeyGroups(), task.checkpointId());
+    deltaIds.setIds(task.adoptedKeyGroups(), handoffBarrierId);
+    List<SnapshotBlock> blocks = task.changes().getBlocks();
+    var previousIds = new long[blocks.size()];
+    int index = 0;
+    for (SnapshotBlock block : blocks) {
+      previousIds[index++] = deltaIds.getId(block.getKeyGroup());
+      if (!block.isSelfContained()) {
+        deltaIds.setId(block.getKeyGroup(), task.checkpointId().value());
+      }
+    }
+    return previousIds;
   }
 
   private BackupStream getOrCreateStream(WorkerDescriptor holder) {

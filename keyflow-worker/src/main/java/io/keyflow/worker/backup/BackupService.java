@@ -79,7 +79,7 @@ public final class BackupService implements Backups {
     Transport transport = environment.createTransport("transfer");
     scheduler = transport.getScheduler();
     sender = new BackupSender(transport, environment.getEventLog(), incarnation, job);
-    holder = new BackupHolder(job, memory);
+    holder = new BackupHolder(job, memory, environment.getEventLog());
     logParts = new LogPartExchange(transport, incarnation);
     announcements = new SegmentAnnouncements(transport, incarnation, segments);
     segments.setAnnouncer(this::announceSegments);

@@ -43,6 +43,7 @@ final class BackupSession {
 
   private final long owner;
   private final KeyGroupCopies copies;
+  private final GapDetector gapDetector;
   private final List<PendingBlocks> pendingBlocks = new ArrayList<>();
   private final List<OutputCopy> outputs = new ArrayList<>();
   private final NavigableMap<Long, Coverage> coverageByCheckpoint = new TreeMap<>();
@@ -54,6 +55,7 @@ final class BackupSession {
       long owner, KeyGroupCopies copies, CheckpointId checkpointId, List<BitSet> keyGroupsByStage) {
     this.owner = owner;
     this.copies = copies;
+    gapDetector = new GapDetector(keyGroupsByStage);
     coverageByCheckpoint.put(checkpointId.value(), new Coverage(keyGroupsByStage, false));
   }
 
@@ -66,10 +68,19 @@ final class BackupSession {
       throw new IOException("Unexpected backup item " + item.getBodyCase());
     }
     switch (item.getBodyCase()) {
-      case BLOCKS_HEADER -> addBlocks(new PendingBlocks(item.getBlocksHeader()));
-      case OUTPUT_HEADER -> outputs.add(new OutputCopy(item.getOutputHeader()));
+      case BLOCKS_HEADER -> {
+        gapDetector.checkBlocks(item.getBlocksHeader());
+        addBlocks(new PendingBlocks(item.getBlocksHeader()));
+      }
+      case OUTPUT_HEADER -> {
+        gapDetector.recordOutput(item.getOutputHeader());
+        outputs.add(new OutputCopy(item.getOutputHeader()));
+      }
       case CONTENT -> addContent(item.getContent());
-      case CHECKPOINT_END -> addCoverage(item.getCheckpointEnd());
+      case CHECKPOINT_END -> {
+        gapDetector.checkEnd(item.getCheckpointEnd());
+        addCoverage(item.getCheckpointEnd());
+      }
       case SESSION_START, INHERITED_COPIES, PROMOTION, RELEASED, BODY_NOT_SET ->
           throw new IOException("Unexpected backup item " + item.getBodyCase());
     }
@@ -117,6 +128,10 @@ final class BackupSession {
       LOG.warn("Dropping a backup: {}", e.getMessage());
       close();
     }
+  }
+
+  GapDetector getGapDetector() {
+    return gapDetector;
   }
 
   KeyGroupCopies getCopies() {

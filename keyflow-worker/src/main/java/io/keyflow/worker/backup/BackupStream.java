@@ -219,7 +219,8 @@ final class BackupStream implements BackupLink.Listener {
     }
   }
 
-  void sendChanges(TaskChanges task, SharedChanges changes) {
+  /** {@code previousDeltaIds} has the barrier that each block of {@code task} follows. */
+  void sendChanges(TaskChanges task, SharedChanges changes, long[] previousDeltaIds) {
     BitSet seeded = seededByStage.get(task.stageIndex());
     if (seeded.intersects(task.interruptedKeyGroups())) {
       seeded.andNot(task.interruptedKeyGroups());
@@ -245,13 +246,21 @@ final class BackupStream implements BackupLink.Listener {
             .setCheckpointId(task.checkpointId().value())
             .setStageIndex(task.stageIndex());
     List<BackupLink.Part> parts = new ArrayList<>();
+    int blockIndex = 0;
     for (SnapshotBlock block : task.changes().getBlocks()) {
+      long previousDeltaId = previousDeltaIds[blockIndex++];
       boolean isSeeded = seeded.get(block.getKeyGroup());
       if (block.isSelfContained()
           ? takesSeeds && !isSeeded && keyGroups.get(block.getKeyGroup())
           : isSeeded) {
         seeded.set(block.getKeyGroup());
-        header.addKeyGroups(block.getKeyGroup()).addSizesBytes(block.getSizeBytes());
+        if (block.isSelfContained()) {
+          header.addSeedIndexes(parts.size());
+        }
+        header
+            .addKeyGroups(block.getKeyGroup())
+            .addSizesBytes(block.getSizeBytes())
+            .addPreviousDeltaIds(previousDeltaId);
         parts.add(new BackupLink.Part(block::copyTo, block.getSizeBytes()));
       }
     }
@@ -265,7 +274,7 @@ final class BackupStream implements BackupLink.Listener {
     }
   }
 
-  void sendCheckpointEnd(Backups.Checkpoint checkpoint) {
+  void sendCheckpointEnd(Backups.Checkpoint checkpoint, List<DeltaIds> deltaIdsByStage) {
     var covered = (BitSet) keyGroups.clone();
     covered.and(checkpoint.keyGroups());
     isFullySeeded &= covered.equals(keyGroups);
@@ -280,8 +289,14 @@ final class BackupStream implements BackupLink.Listener {
         CheckpointEnd.newBuilder()
             .setCheckpointId(checkpoint.checkpointId().value())
             .setHasOutput(holdsOutput);
-    for (BitSet seeded : seededByStage) {
-      end.addKeyGroupsByStage(KeyGroupSets.encode(seeded));
+    if (holdsOutput && !checkpoint.outputs().isEmpty()) {
+      end.setFirstOutputCheckpointId(checkpoint.outputs().getFirst().checkpointId().value())
+          .setOutputBlockCount(checkpoint.outputs().size());
+    }
+    for (int stageIndex = 0; stageIndex < seededByStage.size(); stageIndex++) {
+      BitSet seeded = seededByStage.get(stageIndex);
+      end.addKeyGroupsByStage(KeyGroupSets.encode(seeded))
+          .addDeltaIdSums(deltaIdsByStage.get(stageIndex).sumIds(seeded));
       covered.and(seeded);
     }
     endedCheckpointId = checkpoint.checkpointId();
@@ -369,10 +384,13 @@ final class BackupStream implements BackupLink.Listener {
 
   /**
    * A continued or inherited copy needs every delta, so these do not wait until the holder has
-   * answered.
+   * answered. So no delta of a seeded key group is ever omitted on an open link.
    */
   private boolean canSend(BackupLink openLink) {
-    return openLink.isAccepted() || continuesCopies() || !inheritedKeyGroups.isEmpty();
+    return openLink.isAccepted()
+        || continuesCopies()
+        || !inheritedKeyGroups.isEmpty()
+        || seededByStage.stream().anyMatch(seeded -> !seeded.isEmpty());
   }
 
   private boolean continuesCopies() {

@@ -51,6 +51,7 @@ final class CopyInheritances {
       BitSet covered = source.selectCoveredKeyGroups(barrierId, missing);
       if (!covered.isEmpty()) {
         inheritances.add(new Inheritance(barrierId, source, destination, covered));
+        destination.getGapDetector().recordInheritance(barrierId, covered);
         missing.andNot(covered);
       }
     }

@@ -155,7 +155,9 @@ public final class HandoffStreams {
 
   private PlannedPromotion.Builder createPromotion(Move move, InputPosition input) {
     PlannedPromotion.Builder promotion =
-        PlannedPromotion.newBuilder().addAllClocks(input.getWatermarksList());
+        PlannedPromotion.newBuilder()
+            .addAllClocks(input.getWatermarksList())
+            .addAllDeltaIdSums(sender.sumDeltaIds(move.keyGroups()));
     Set<SplitId> splits = new HashSet<>(move.splits());
     input.getSplitsList().stream()
         .filter(position -> splits.contains(position.getId()))

@@ -136,6 +136,9 @@ final class IncomingMove {
         if (!copies.containsAll(keyGroupsByStage)) {
           throw new IOException("The promotion precedes the seed of a key group");
         }
+        session
+            .getGapDetector()
+            .checkCopies(keyGroupsByStage, item.getPromotion().getDeltaIdSumsList());
         // The item aliases its frame, which is released before the listener reads it.
         PlannedPromotion promotion = PlannedPromotion.parseFrom(item.getPromotion().toByteArray());
         listener.onPromoted(

@@ -73,7 +73,12 @@ final class OwnerConnection extends HolderConnection {
     } else if (session != null && item.hasInheritedCopies()) {
       holder.inheritCopies(session, item.getInheritedCopies());
     } else if (session != null) {
-      session.addItem(item);
+      try {
+        session.addItem(item);
+      } catch (GapDetector.GapException e) {
+        holder.reportGap(owner, e);
+        throw e;
+      }
       if (item.hasCheckpointEnd()) {
         confirmCheckpoint(item.getCheckpointEnd().getCheckpointId());
       }

@@ -1,10 +1,14 @@
 package io.keyflow.worker.backup;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.tuple;
 
 import io.keyflow.protocol.NodeAddress;
 import io.keyflow.protocol.assignment.KeyGroupSets;
+import io.keyflow.protocol.backup.BlocksHeader;
 import io.keyflow.protocol.backup.HolderMessage;
+import io.keyflow.protocol.backup.OwnerItem;
+import io.keyflow.protocol.backup.OwnerMessage;
 import io.keyflow.protocol.control.BackupPlan;
 import io.keyflow.protocol.control.BackupTarget;
 import io.keyflow.protocol.control.WorkerDescriptor;
@@ -20,6 +24,7 @@ import io.keyflow.testsupport.runtime.SimulatedNetwork;
 import io.keyflow.testsupport.runtime.SimulatedProcess;
 import io.keyflow.worker.task.BackupFeed.TaskChanges;
 import io.netty.buffer.ByteBuf;
+import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -47,6 +52,7 @@ class BackupSenderTest {
                       new StoreFactory(new StateLayout(List.of(), StateLayout.NO_TTL), 0)
                           .createCopyLoader()))));
   private final List<Long> acknowledgedIds = new ArrayList<>();
+  private final List<OwnerItem> receivedItems = new ArrayList<>();
 
   /** M9. A holder behind a slow link is never silent. */
   @Test
@@ -97,13 +103,73 @@ class BackupSenderTest {
     assertThat(sender.getUnseededKeyGroups(0)).isEqualTo(keyGroups);
   }
 
+  /** M1. The holder's first reply arrives only after a second handoff. */
+  @Test
+  void sendsEveryDeltaOfAnInheritedCopyBeforeTheHolderHasAnswered() {
+    var keyGroups = new BitSet();
+    keyGroups.set(0);
+    startHolderThatConfirmsNothing();
+    sender.startAttempt(ATTEMPT, CheckpointId.INITIAL, List.of());
+    sender.inheritBackups(
+        new CheckpointId(1),
+        List.of(
+            BackupTarget.newBuilder()
+                .setHolder(HOLDER)
+                .setKeyGroups(KeyGroupSets.encode(keyGroups))
+                .build()));
+    sendChanges(2, keyGroups, keyGroups, List.of(new EmptyDelta()));
+    sender.inheritBackups(new CheckpointId(2), List.of());
+    sendChanges(3, new BitSet(), new BitSet(), List.of(new EmptyDelta()));
+    events.runFor(Duration.ofMillis(250));
+    sendChanges(4, new BitSet(), new BitSet(), List.of(new EmptyDelta()));
+
+    sender.replicateCheckpoint(
+        new Backups.Checkpoint(ATTEMPT, new CheckpointId(4), keyGroups, List.of()), _ -> {});
+    events.runFor(Duration.ofMillis(250));
+
+    assertThat(receivedItems)
+        .filteredOn(OwnerItem::hasBlocksHeader)
+        .map(OwnerItem::getBlocksHeader)
+        .extracting(BlocksHeader::getCheckpointId, BlocksHeader::getPreviousDeltaIdsList)
+        .containsExactly(tuple(2L, List.of(1L)), tuple(3L, List.of(2L)), tuple(4L, List.of(3L)));
+    assertThat(receivedItems.getLast().getCheckpointEnd().getDeltaIdSumsList()).containsExactly(4L);
+  }
+
+  private record EmptyDelta() implements SnapshotBlock {
+    @Override
+    public int getKeyGroup() {
+      return 0;
+    }
+
+    @Override
+    public boolean isSelfContained() {
+      return false;
+    }
+
+    @Override
+    public int getSizeBytes() {
+      return 0;
+    }
+
+    @Override
+    public void copyTo(int blockOffset, byte[] destination, int destinationOffset, int length) {}
+  }
+
   private void sendEmptyChanges(
       long checkpointId, BitSet interruptedKeyGroups, BitSet adoptedKeyGroups) {
+    sendChanges(checkpointId, interruptedKeyGroups, adoptedKeyGroups, List.of());
+  }
+
+  private void sendChanges(
+      long checkpointId,
+      BitSet interruptedKeyGroups,
+      BitSet adoptedKeyGroups,
+      List<SnapshotBlock> blocks) {
     var changes =
         new StateSnapshot() {
           @Override
           public List<SnapshotBlock> getBlocks() {
-            return List.of();
+            return blocks;
           }
 
           @Override
@@ -134,8 +200,15 @@ class BackupSenderTest {
                   () -> Duration.ofMillis(100),
                   () -> connection.sendMessage(HolderMessage.getDefaultInstance()));
               return new ConnectionHandler() {
+                private boolean hasRequest;
+
                 @Override
-                public void onFrame(ByteBuf frame) {}
+                public void onFrame(ByteBuf frame) throws IOException {
+                  if (hasRequest) {
+                    receivedItems.addAll(OwnerMessage.parseFrom(frame.nioBuffer()).getItemsList());
+                  }
+                  hasRequest = true;
+                }
 
                 @Override
                 public void onClosed(String cause) {}
