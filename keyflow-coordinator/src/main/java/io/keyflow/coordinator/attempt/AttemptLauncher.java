@@ -325,7 +325,8 @@ final class AttemptLauncher {
     if (!job.equals(context.getMetadata().getJob())) {
       command.setJob(job);
     }
-    if (assignment.getWorkersCount() > 0) {
+    // A deployment has checked only these checkpoints (J2).
+    if (assignment.getWorkersCount() > 0 || command.getJob().hasCode()) {
       command
           .setPlannedReplicatedCheckpointId(
               context.getMetadata().getReplicatedCheckpoint().getCheckpointId())

@@ -65,6 +65,9 @@ final class Deployment {
 
   private boolean hasWarmUpStarted;
 
+  /** Whether the plan refuses a durable checkpoint, which a saved last barrier then replaces. */
+  private boolean mustReplaceDurableCheckpoint;
+
   /** The attempt that this deployment has proposed, until the log shows the outcome. */
   private AttemptId proposedAttempt = AttemptId.NONE;
 
@@ -294,7 +297,8 @@ final class Deployment {
 
   private void continueBarrier(Candidate loaded) {
     ClusterMetadata metadata = context.getMetadata();
-    boolean needsSaving = requireNonNull(plan).needsSavedCheckpoint();
+    boolean needsSaving =
+        requireNonNull(plan).needsSavedCheckpoint() || mustReplaceDurableCheckpoint;
     if (membership.isJobStopped()) {
       requestAttempt(loaded, true);
     } else if (!membership.getSuspects().isEmpty()) {
@@ -305,11 +309,25 @@ final class Deployment {
     } else if (metadata.hasHandoff() || metadata.getRetainedWorkersCount() > 0) {
       message = "a handoff is in progress";
       checkpoints.cancelFinalBarrier();
-    } else if (checkpoints.takeFinalBarrier(needsSaving)) {
-      requestAttempt(loaded, false);
-    } else {
+    } else if (!checkpoints.takeFinalBarrier(needsSaving)) {
       message =
           "the running job has not %s a checkpoint".formatted(needsSaving ? "saved" : "taken");
+    } else if (needsSaving || acceptsDurableCheckpoint(loaded)) {
+      requestAttempt(loaded, false);
+    } else {
+      mustReplaceDurableCheckpoint = true;
+      context.getLoop().requestStep();
+    }
+  }
+
+  /** A fallback restores the durable checkpoint until the new job has saved one (J2). */
+  private boolean acceptsDurableCheckpoint(Candidate loaded) {
+    try {
+      return new DeploymentPlan(loaded, request, context.getMetadata().getInput())
+          .findRefusal()
+          .isEmpty();
+    } catch (RuntimeException | LinkageError _) {
+      return false; // createPlan reports it.
     }
   }
 

@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import io.keyflow.api.evolution.JobComparison;
 import io.keyflow.api.evolution.JobSchema;
 import io.keyflow.api.evolution.Removals;
+import io.keyflow.api.graph.IndexNode;
 import io.keyflow.checkpoint.OutputRecords;
 import io.keyflow.coordinator.config.JobDeployment;
 import io.keyflow.coordinator.metadata.MetadataQueries;
@@ -67,7 +68,7 @@ final class DeploymentPlan {
             candidate.job().graph(), MetadataQueries.applySplitChanges(input, splitChanges))
         .ifPresent(refusals::add);
     candidate.previousJob().ifPresent(this::describeDifferences);
-    needsSavedCheckpoint = abandonsPositions() || abandonsOutput();
+    needsSavedCheckpoint = abandonsPositions() || abandonsOutput() || dropsStage(stored, schema);
   }
 
   List<String> getChanges() {
@@ -85,7 +86,8 @@ final class DeploymentPlan {
 
   /**
    * Returns whether the old job's last barrier must be saved. The new job's checkpoints could not
-   * save the position of a split that it does not read, or output for a sink that it lacks.
+   * save the position of a split that it does not read, or output for a sink that it lacks. A
+   * fallback to an earlier checkpoint would lose the events that a dropped stage still had then.
    */
   boolean needsSavedCheckpoint() {
     return needsSavedCheckpoint;
@@ -133,6 +135,10 @@ final class DeploymentPlan {
         .distinct()
         .forEach(changes::add);
     return continuation.changes();
+  }
+
+  private static boolean dropsStage(JobSchema stored, JobSchema next) {
+    return !stored.listStagesAbsentFrom(next).stream().allMatch(IndexNode::isGeneratedName);
   }
 
   private boolean abandonsPositions() {

@@ -146,6 +146,31 @@ class DeploymentTest {
     assertThat(status.changes()).contains("dropped first: its held events are discarded.");
   }
 
+  /**
+   * J2. The events were pending at the durable checkpoint, and are finished at the last barrier.
+   */
+  @ParameterizedTest
+  @CsvSource({"first, false", "first, true", "first:index, false"})
+  void leavesNoCheckpointToFallBackToThatHasEventsInADroppedStage(
+      String stage, boolean isConfirmed) {
+    var _ = deployJob(Map.of("has-index", "true"));
+    cluster.workers.getFirst().heldStage = stage;
+    var _ = waitForResult(cluster.coordinator.takeCheckpoint());
+    long heldId = cluster.getDurableId();
+    cluster.workers.getFirst().heldStage = null;
+    cluster.events.runFor(Duration.ofSeconds(1));
+    discardsHeldEvents = isConfirmed;
+
+    DeploymentStatus status =
+        stage.equals("first")
+            ? waitForOutcome(startDeployment(Map.of("stage", "second"), Set.of("first")))
+            : deployJob(Map.of("has-index", "false"));
+
+    assertThat(status.phase()).as(status.message()).isEqualTo(DeploymentPhase.DEPLOYED);
+    assertThat(cluster.getMetadata().getAttempt().getRestoreCheckpoint().getCheckpointId())
+        .isGreaterThan(heldId);
+  }
+
   @Test
   void namesAnAddedStageInRecoveriesUntilACheckpointHasIt() {
     cluster.workers.forEach(worker -> worker.alignmentTime = Duration.ofMillis(500));

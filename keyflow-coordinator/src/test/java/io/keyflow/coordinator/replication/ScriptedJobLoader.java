@@ -1,6 +1,8 @@
 package io.keyflow.coordinator.replication;
 
 import io.keyflow.api.JobBuilder;
+import io.keyflow.api.Stage;
+import io.keyflow.api.codec.Codecs;
 import io.keyflow.api.connector.Source;
 import io.keyflow.api.function.KeyedContext;
 import io.keyflow.api.graph.JobGraph;
@@ -36,11 +38,15 @@ final class ScriptedJobLoader implements JobLoader {
   }
 
   private static void defineJob(JobBuilder job) {
-    job.readJson(job.getParameter("source", "input"), String.class)
-        .keyBy(String.class, text -> text)
-        .process(
-            job.getParameter("stage", "first"),
-            (String text, KeyedContext<String> context) -> context.emit(text))
-        .writeJson(job.getParameter("sink", "output"), String.class, text -> text);
+    Stage<String> stage =
+        job.readJson(job.getParameter("source", "input"), String.class)
+            .keyBy(String.class, text -> text)
+            .process(
+                job.getParameter("stage", "first"),
+                (String text, KeyedContext<String> context) -> context.emit(text));
+    stage.writeJson(job.getParameter("sink", "output"), String.class, text -> text);
+    if (job.getParameter("has-index", false, Boolean::parseBoolean)) {
+      stage.withIndex("index", Codecs.LONG, Codecs.LONG, _ -> null);
+    }
   }
 }
