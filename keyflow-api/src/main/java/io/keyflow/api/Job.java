@@ -7,7 +7,8 @@ package io.keyflow.api;
 @FunctionalInterface
 public interface Job {
   /**
-   * Declares sources, stages, views and sinks. Every node calls it and must obtain the same graph.
+   * Declares sources, stages, views and sinks. Every node calls it and must obtain the same graph,
+   * in any order of declaration.
    */
   void define(JobBuilder job);
 }

@@ -94,6 +94,22 @@ class DeploymentScenarioTest extends SimulationScenario {
     driver.verifyFinalState();
   }
 
+  /** J4. */
+  @Test
+  void runsAJobWhoseStagesEachWorkerDeclaresInAnotherOrder() {
+    startDeployableCluster(WORKER_COUNT, Map.of());
+    getWorker(0).moveAuditStage();
+    getWorker(1).moveAuditStage();
+
+    deployAndRun(Audit.FIRST, false);
+    deployAndRun(Audit.LAST, true);
+    getWorker(0).getProcess().loseMachine();
+    driver.waitUntilServing(4);
+
+    assertThat(getAttempt()).isEqualTo(4);
+    driver.verifyFinalState();
+  }
+
   @Test
   void workersThatStartLaterRunTheDeployedJob() {
     startDeployableCluster(2, Map.of());

@@ -130,7 +130,16 @@ final class JobController {
 
   void addReport(WorkerReport.Builder report) {
     String configuredFingerprint = context.settings().jobFingerprint();
-    if (lacksConfiguredTables() || !runningFingerprint.equals(configuredFingerprint)) {
+    if (pending != null
+        && pending.hasOwnCode
+        && pending.hasFailedToLoad
+        && !pending.descriptor.hasCode()) {
+      report
+          .addJobsBuilder()
+          .setFingerprint(configuredFingerprint)
+          .setState(JobStatus.State.STATE_FAILED)
+          .setError(pending.getError());
+    } else if (lacksConfiguredTables() || !runningFingerprint.equals(configuredFingerprint)) {
       report
           .addJobsBuilder()
           .setFingerprint(configuredFingerprint)
@@ -210,8 +219,12 @@ final class JobController {
   private void startPreparation(PendingJob job) {
     pending = job;
     if (job.descriptor.getFingerprint().equals(runningFingerprint)) {
-      job.hasOwnCode = true; // Only the history of the state's schema differs.
-      prepareJob(job, context.dataflow().getJob().getCode());
+      job.hasOwnCode = true; // Only the order of the stages or the history of the state differs.
+      try {
+        prepareJob(job, context.dataflow().getJob().getCode());
+      } catch (IllegalArgumentException e) {
+        context.scheduler().execute(() -> handleLoadFailure(job, e));
+      }
     } else {
       loadJob(job);
     }

@@ -36,22 +36,23 @@ import org.jspecify.annotations.Nullable;
  * <p>Thread ownership: the control thread, except for the methods of {@link JobStages}.
  */
 final class JobRuntime implements JobStages {
-  /** What the runtimes share that differ only in the schema of their state. */
+  /** What the runtimes share that differ only in their schema, which also orders the stages. */
   private static final class Resources {
-    final WorkerJob code;
+    final Runnable unloader;
     final JobEnvironment environment;
     final ReferenceTables tables;
     final List<CompletableFuture<?>> terminations = new ArrayList<>();
     int runtimeCount;
 
     Resources(NodeEnvironment node, SourceConfig config, WorkerJob code) {
-      this.code = code;
+      unloader = code.unloader();
       environment = new JobEnvironment(node, code.classLoader());
       tables = new ReferenceTables(environment, code.graph().tables(), code.sources(), config);
     }
   }
 
   private final NodeEnvironment node;
+  private final WorkerJob code;
   private final Resources resources;
   private final JobEnvironment environment;
   private final Tasks tasks;
@@ -67,11 +68,12 @@ final class JobRuntime implements JobStages {
       NodeEnvironment node,
       DataflowSettings workerSettings,
       SegmentStore segments,
-      WorkerJob code,
+      WorkerJob loadedCode,
       JobSchema schema,
       UndoSpill undoSpill,
       @Nullable JobRuntime predecessor) {
     this.node = node;
+    code = loadedCode.withStageOrder(schema);
     DataflowSettings settings = workerSettings.withJobFingerprint(code.fingerprint());
     List<KeyedOperatorFactory<?>> operators = new ArrayList<>();
     List<BackupStages.Stage> stages = new ArrayList<>();
@@ -98,7 +100,7 @@ final class JobRuntime implements JobStages {
     }
     backupStages = new BackupStages(code.fingerprint(), stages);
     resources =
-        predecessor != null && predecessor.getCode().equals(code)
+        predecessor != null && predecessor.getCode().equals(loadedCode)
             ? predecessor.resources
             : new Resources(node, settings.source(), code);
     resources.runtimeCount++;
@@ -187,13 +189,13 @@ final class JobRuntime implements JobStages {
       resources.terminations.add(resources.environment.close());
       var _ =
           CompletableFuture.allOf(resources.terminations.toArray(CompletableFuture<?>[]::new))
-              .thenRunAsync(resources.code.unloader(), node.getBlockingExecutor());
+              .thenRunAsync(resources.unloader, node.getBlockingExecutor());
     }
   }
 
   @Override
   public WorkerJob getCode() {
-    return resources.code;
+    return code;
   }
 
   @Override

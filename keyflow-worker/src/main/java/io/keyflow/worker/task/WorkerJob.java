@@ -1,6 +1,8 @@
 package io.keyflow.worker.task;
 
 import io.keyflow.api.connector.Source;
+import io.keyflow.api.evolution.JobSchema;
+import io.keyflow.api.evolution.StageSchema;
 import io.keyflow.api.graph.JobGraph;
 import io.keyflow.api.graph.TableNode;
 import java.util.Map;
@@ -26,6 +28,20 @@ public record WorkerJob(
   public CompletableFuture<?> getFirstTableLoad() {
     return CompletableFuture.allOf(
         graph.tables().stream().map(TableNode::getFirstLoad).toArray(CompletableFuture<?>[]::new));
+  }
+
+  /**
+   * Returns this job with its stages in the order of {@code schema} (J4).
+   *
+   * @throws IllegalArgumentException if the schema is that of another graph
+   */
+  public WorkerJob withStageOrder(JobSchema schema) {
+    return new WorkerJob(
+        StageOrder.sortStages(graph, schema.stages().stream().map(StageSchema::name).toList()),
+        fingerprint,
+        sources,
+        classLoader,
+        unloader);
   }
 
   /** Creates a job whose classes are on the class path. */

@@ -75,6 +75,7 @@ public final class SimulatedWorker {
   private int heapExhaustionCount;
   private int lastViewRevision;
   private boolean isProbing;
+  private boolean movesAuditStage;
   private long clockStopEndMillis;
   private long clockStopNanos = -1;
   private Duration queryCost = Duration.ZERO;
@@ -210,6 +211,13 @@ public final class SimulatedWorker {
   /** Makes each client's read of an existing key occupy the query thread for {@code queryCost}. */
   public void setQueryCost(Duration queryCost) {
     this.queryCost = queryCost;
+  }
+
+  /**
+   * Makes this process declare the audit stage of later jobs at the other end of the graph (J4).
+   */
+  public void moveAuditStage() {
+    movesAuditStage = true;
   }
 
   public FaultPeriod getSlowdown() {
@@ -433,7 +441,7 @@ public final class SimulatedWorker {
     if (revision.defect() == Defect.WORKER_CANNOT_LOAD) {
       throw new ConfigException("Injected fault: the job cannot be loaded");
     }
-    return createJob(revision, job.getFingerprint());
+    return createJob(movesAuditStage ? revision.withMovedAudit() : revision, job.getFingerprint());
   }
 
   private WorkerJob createJob(JobRevision revision, String fingerprint) {

@@ -50,6 +50,17 @@ public record JobRevision(
         : CONFIGURED;
   }
 
+  /** Returns the same graph in another order of declaration. */
+  public JobRevision withMovedAudit() {
+    Audit moved =
+        switch (audit) {
+          case NONE -> Audit.NONE;
+          case FIRST -> Audit.LAST;
+          case LAST -> Audit.FIRST;
+        };
+    return new JobRevision(number, moved, hasWideState, readsHistory, defect);
+  }
+
   public Map<String, String> toParameters() {
     return Map.of(
         "number",
