@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 
@@ -62,6 +63,12 @@ final class Acknowledgements<T> {
     return participants.stream()
         .flatMap(worker -> Stream.ofNullable(received.get(worker)))
         .toList();
+  }
+
+  Map<Long, T> indexReceivedByIncarnation() {
+    Map<Long, T> byIncarnation = new TreeMap<>();
+    received.forEach((worker, answer) -> byIncarnation.put(worker.getIncarnation(), answer));
+    return byIncarnation;
   }
 
   boolean hasReceived(WorkerSession worker) {

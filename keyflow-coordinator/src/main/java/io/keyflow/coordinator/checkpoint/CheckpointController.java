@@ -431,9 +431,13 @@ public final class CheckpointController implements LeaderComponent {
   }
 
   private void sendTriggers(TriggerCheckpoint trigger) {
-    Barrier barrier = startBarrier(trigger);
-    for (WorkerSession worker : barrier.getParticipants()) {
-      worker.sendMessage(CoordinatorMessage.newBuilder().setTriggerCheckpoint(trigger));
+    Set<WorkerSession> participants = startBarrier(trigger).getParticipants();
+    TriggerCheckpoint sent =
+        trigger.hasBaseCheckpointId()
+            ? trigger.toBuilder().setParticipantCount(participants.size()).build()
+            : trigger;
+    for (WorkerSession worker : participants) {
+      worker.sendMessage(CoordinatorMessage.newBuilder().setTriggerCheckpoint(sent));
     }
   }
 
@@ -477,7 +481,8 @@ public final class CheckpointController implements LeaderComponent {
   private void adoptBarriers(ClusterMetadata metadata) {
     long replicatedId = metadata.getReplicatedCheckpoint().getCheckpointId();
     long pendingId = metadata.getPendingCheckpointId();
-    // The barrier of an upload must have passed, and its participants must be the present ones.
+    // The barrier of an upload must have passed, with the present owners. A worker that was leaving
+    // can have left since, which the CompletenessCheck finds.
     if (pendingId != 0
         && pendingId <= replicatedId
         && !metadata.getPendingCheckpointHasKeptParts()

@@ -17,6 +17,8 @@ import io.keyflow.protocol.metadata.CompletedCheckpoint;
 import java.io.IOException;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.function.Consumer;
@@ -57,6 +59,9 @@ final class ManifestWriter {
     List<CheckpointObject> keptObjects = upload.getKeptParts().objects();
     writeManifest(
         upload,
+        upload.isLogged()
+            ? MetadataQueries.getDurableCheckpointId(metadata).value()
+            : snapshot.getCheckpointId(),
         () -> {
           List<CheckpointObject> newObjects =
               BlockChains.removeSupersededBlocks(
@@ -107,6 +112,7 @@ final class ManifestWriter {
             upload.getHeader().getClusterId(), entry.getCheckpointId(), entry.getAttempt());
     writeManifest(
         upload,
+        previousSnapshotId,
         () -> {
           Manifest base = resolveManifest(readStoredManifest(entry.getManifestName()));
           Manifest.Builder manifest = base.toBuilder().clearObjects();
@@ -122,8 +128,34 @@ final class ManifestWriter {
         onFailure);
   }
 
+  /** {@code write} adds the objects of {@code upload} to those of {@code baseCheckpointId}. */
   private <T> void writeManifest(
-      Upload upload, Callable<T> write, Consumer<T> onWritten, Consumer<Exception> onFailure) {
+      Upload upload,
+      long baseCheckpointId,
+      Callable<T> write,
+      Consumer<T> onWritten,
+      Consumer<Exception> onFailure) {
+    Optional<String> omission =
+        new CompletenessCheck(
+                upload.getObjects().indexReceivedByIncarnation(),
+                context.getConfig().keyGroupCount(),
+                baseCheckpointId,
+                upload.isAdopted() && upload.isLogged())
+            .findOmission();
+    if (omission.isPresent()) {
+      upload.recordOmission();
+      context.recordEvent(
+          "checkpoint_incomplete",
+          Map.of(
+              "checkpoint_id",
+              upload.getId().value(),
+              "adopted",
+              upload.isAdopted(),
+              "cause",
+              omission.get()));
+      onFailure.accept(new IOException("The objects are incomplete: " + omission.get()));
+      return;
+    }
     context.callBlocking(
         write,
         onWritten,

@@ -223,6 +223,11 @@ final class Upload {
     declines.put(worker, "%s declined it: %s".formatted(worker.getName(), message));
   }
 
+  /** Keeps the next entry from building on objects that may lack a part (D6). */
+  void recordOmission() {
+    hasMissingObjects = true;
+  }
+
   /** Turns the acknowledgements of {@code objectNames} into declines. */
   void rejectObjects(Set<String> objectNames) {
     hasMissingObjects = true;

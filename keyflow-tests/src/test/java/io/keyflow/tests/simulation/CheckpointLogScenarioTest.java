@@ -9,6 +9,7 @@ import io.keyflow.protocol.assignment.KeyGroupSets;
 import io.keyflow.protocol.manifest.CheckpointObject;
 import io.keyflow.protocol.metadata.CompletedCheckpoint;
 import io.keyflow.tests.simulation.cluster.ClusterSpec;
+import io.keyflow.tests.simulation.cluster.SimulatedCoordinator;
 import io.keyflow.tests.simulation.cluster.SimulatedWorker;
 import io.keyflow.tests.simulation.workload.JobShape;
 import java.io.IOException;
@@ -20,6 +21,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
@@ -27,7 +29,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** The invariants D1 to D4 of the checkpoint log. */
+/** The invariants D1 to D4 and D6 of the checkpoint log. */
 class CheckpointLogScenarioTest extends SimulationScenario {
   private static final int MAX_WRITES_PER_SECOND = 32;
 
@@ -268,6 +270,47 @@ class CheckpointLogScenarioTest extends SimulationScenario {
 
     assertThat(computeLongestGap()).isLessThan(Duration.ofMillis(1600));
     assertThat(getAssignmentCount()).isOne();
+    driver.verifyFinalState();
+  }
+
+  /** D6. A leaving worker is the last participant, so it writes for a last owner that is late. */
+  @Test
+  void newLeaderRepeatsAnEntryWhoseWriterHasLeft() {
+    createCluster(new ClusterSpec(3, 1, 1, new JobShape(true, false, false), Map.of()));
+    driver.waitUntilServing(1);
+    waitForSnapshot();
+    cluster.getProducer().raiseRate();
+    cluster.getMembers().getLast().getStore().getOutage().activateFor(Duration.ofSeconds(2));
+    runForSeconds(3);
+    SimulatedCoordinator leader = cluster.getLeader();
+    leader.getStore().setUploadDuration(".manifest", Duration.ofSeconds(6));
+    // Without a split it rejects no record, so it has no output for which it would be retained.
+    boolean hasFirstSplit =
+        cluster.getMetadata().getAttempt().getAssignment().getWorkers(0).getSplitsCount() > 0;
+    SimulatedWorker leaving = cluster.getMembers().get(hasFirstSplit ? 1 : 0);
+    events.schedule(Duration.ofSeconds(2), () -> { var _ = leaving.getController().requestDrain(); });
+    events.schedule(
+        Duration.ofSeconds(3),
+        () -> leader.getStore().setUploadDuration(".manifest", Duration.ofSeconds(30)));
+    var pendingId = new AtomicLong();
+    events.scheduleRepeatedly(
+        () -> Duration.ofMillis(50),
+        () -> {
+          if (pendingId.get() == 0
+              && cluster.getEventCount("handoff_switched") > 0
+              && !cluster.getMetadata().hasHandoff()) {
+            pendingId.set(cluster.getMetadata().getPendingCheckpointId());
+            leader.getProcess().killProcess();
+          }
+        });
+
+    driver.waitUntil(
+        () -> "a checkpoint of the next leader",
+        () -> pendingId.get() > 0 && getLatestCheckpointId() >= pendingId.get());
+
+    assertThat(getLatestCheckpointId()).isGreaterThan(pendingId.get());
+    assertThat(cluster.getEventCount("checkpoint_incomplete")).isOne();
+    assertNoRollback();
     driver.verifyFinalState();
   }
 

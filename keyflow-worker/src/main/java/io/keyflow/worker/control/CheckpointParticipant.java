@@ -64,10 +64,12 @@ final class CheckpointParticipant {
     highestTriggerId = Math.max(highestTriggerId, checkpointId.value());
     SavePlan savePlan = SavePlan.fromTrigger(trigger);
     if (savePlan.isUploaded()) {
+      uploader.recordTrigger(trigger);
       logEntries.cancelEntries(checkpointId::isAfter);
       logIdleNanos = savePlan.isLogged() ? getNowNanos() + LOG_IDLE_DELAY.toNanos() : logIdleNanos;
     }
     if (savePlan.hasSnapshot()) {
+      compactionUploader.recordTrigger(trigger);
       compactionUploader.cancelUploads(checkpointId::isAfter);
       uploadSpread = Duration.ofMillis(trigger.getUploadSpreadMillis());
       // Queries wait for a handoff's switch, so its upload must not compete with it.

@@ -2,16 +2,18 @@ package io.keyflow.worker.upload;
 
 import io.keyflow.checkpoint.ObjectPart;
 import io.keyflow.protocol.backup.LogPart;
+import io.keyflow.protocol.control.CheckpointPart;
 import io.keyflow.protocol.control.LogRoute;
 import io.keyflow.protocol.id.CheckpointId;
+import io.keyflow.protocol.manifest.CheckpointObject;
 import io.keyflow.runtime.Clock;
 import io.keyflow.worker.backup.LogParts;
 import io.keyflow.worker.dataflow.WorkerSnapshot;
-import java.util.Collection;
 import java.util.Comparator;
-import java.util.List;
+import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Optional;
+import java.util.SequencedMap;
 import java.util.TreeMap;
 import java.util.concurrent.Executor;
 import java.util.function.Predicate;
@@ -96,8 +98,7 @@ public final class LogEntryRouter {
     if (entry == null || entry.snapshot().checkpointId().value() != route.getCheckpointId()) {
       return;
     }
-    Collection<LogPart> received =
-        partsCheckpointId == route.getCheckpointId() ? parts.values() : List.of();
+    Map<Long, LogPart> received = partsCheckpointId == route.getCheckpointId() ? parts : Map.of();
     if (route.hasWriter()) {
       waiting = null;
       sendPart(entry, route);
@@ -106,14 +107,7 @@ public final class LogEntryRouter {
       if (entry.snapshot().computeSizeBytes() > MAX_PART_BYTES) {
         uploader.reportLargePart(entry.snapshot());
       }
-      uploader.uploadEntry(
-          entry.snapshot(),
-          received.stream()
-              .filter(LogPart::hasObject)
-              .map(part -> new ObjectPart(part.getObject(), part.getContent()))
-              .sorted(Comparator.comparingInt(LogEntryRouter::findFirstKeyGroup))
-              .toList(),
-          entry.objectName());
+      uploader.uploadEntry(entry.snapshot(), sortParts(received), entry.objectName());
       parts.clear();
     }
   }
@@ -127,12 +121,11 @@ public final class LogEntryRouter {
           LogPart.newBuilder().setCheckpointId(entryRoute.getCheckpointId()).build(),
           () -> {});
       uploader.reportLargePart(snapshot);
-      uploader.uploadEntry(snapshot, List.of(), entry.objectName());
+      uploader.uploadEntry(snapshot, new LinkedHashMap<>(), entry.objectName());
       return;
     }
     long startNanos = clock.getElapsedNanos();
-    Runnable acknowledge =
-        () -> uploader.acknowledgeCheckpoint(snapshot, Optional.empty(), startNanos);
+
     uploader.encodePart(
         snapshot,
         entry.objectName(),
@@ -140,6 +133,14 @@ public final class LogEntryRouter {
         part -> {
           // A part that was encoded late must not replace that of a later entry.
           if (route.getCheckpointId() == part.getCheckpointId()) {
+            long writer = part.hasObject() ? entryRoute.getWriter().getIncarnation() : 0;
+            Runnable acknowledge =
+                () ->
+                    uploader.acknowledgeCheckpoint(
+                        snapshot,
+                        Optional.empty(),
+                        CheckpointPart.newBuilder().setWriterIncarnation(writer),
+                        startNanos);
             exchange.sendPart(
                 entryRoute.getWriter(), part, () -> controlExecutor.execute(acknowledge));
           }
@@ -147,9 +148,20 @@ public final class LogEntryRouter {
   }
 
   /** Neighboring key groups are restored together, and so share a ranged read. */
-  private static int findFirstKeyGroup(ObjectPart part) {
-    return part.object().getStagesCount() == 0
-        ? 0
-        : part.object().getStages(0).getKeyGroups().getRuns(0);
+  private static SequencedMap<Long, ObjectPart> sortParts(Map<Long, LogPart> partsBySender) {
+    SequencedMap<Long, ObjectPart> sorted = new LinkedHashMap<>();
+    partsBySender.entrySet().stream()
+        .filter(part -> part.getValue().hasObject())
+        .sorted(Comparator.comparingInt(part -> findFirstKeyGroup(part.getValue().getObject())))
+        .forEachOrdered(
+            part ->
+                sorted.put(
+                    part.getKey(),
+                    new ObjectPart(part.getValue().getObject(), part.getValue().getContent())));
+    return sorted;
+  }
+
+  private static int findFirstKeyGroup(CheckpointObject object) {
+    return object.getStagesCount() == 0 ? 0 : object.getStages(0).getKeyGroups().getRuns(0);
   }
 }

@@ -17,6 +17,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.Queue;
+import java.util.SequencedMap;
 import java.util.concurrent.CancellationException;
 import org.jspecify.annotations.Nullable;
 
@@ -49,6 +50,10 @@ final class SnapshotUpload {
   private record SinkBlock(String sink, long barrierCheckpointId, Block block) {}
 
   final WorkerSnapshot snapshot;
+
+  /** The other workers whose parts the object has. */
+  final List<Long> includedIncarnations;
+
   private final String objectName;
   private final Copy copy;
   private final List<ObjectPart> parts;
@@ -60,15 +65,19 @@ final class SnapshotUpload {
   private Optional<CheckpointObject> object = Optional.empty();
   private volatile boolean isCancelled;
 
-  /** {@code blockOrders} has an element for each stage. */
+  /**
+   * {@code parts} are by their senders, in the order of writing. {@code blockOrders} has an element
+   * for each stage.
+   */
   SnapshotUpload(
       WorkerSnapshot snapshot,
-      List<ObjectPart> parts,
+      SequencedMap<Long, ObjectPart> parts,
       String objectName,
       Copy copy,
       List<BlockOrder> blockOrders) {
     this.copy = copy;
-    this.parts = parts;
+    this.parts = List.copyOf(parts.values());
+    includedIncarnations = List.copyOf(parts.keySet());
     this.blockOrders = blockOrders;
     this.snapshot = snapshot;
     this.objectName = objectName;

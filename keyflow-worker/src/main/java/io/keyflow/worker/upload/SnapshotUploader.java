@@ -6,10 +6,13 @@ import io.keyflow.api.connector.CheckpointStore;
 import io.keyflow.checkpoint.ObjectNames;
 import io.keyflow.checkpoint.ObjectPart;
 import io.keyflow.checkpoint.SegmentSets;
+import io.keyflow.protocol.assignment.KeyGroupSets;
 import io.keyflow.protocol.backup.LogPart;
 import io.keyflow.protocol.control.CheckpointAcknowledgement;
 import io.keyflow.protocol.control.CheckpointDecline;
+import io.keyflow.protocol.control.CheckpointPart;
 import io.keyflow.protocol.control.CheckpointProgress;
+import io.keyflow.protocol.control.TriggerCheckpoint;
 import io.keyflow.protocol.control.WorkerMessage;
 import io.keyflow.protocol.id.CheckpointId;
 import io.keyflow.protocol.manifest.CheckpointObject;
@@ -17,14 +20,17 @@ import io.keyflow.runtime.NodeEnvironment;
 import io.keyflow.runtime.Scheduler;
 import io.keyflow.worker.cache.CheckpointCache;
 import io.keyflow.worker.dataflow.WorkerSnapshot;
+import io.keyflow.worker.shuffle.SavePlan;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.Timer;
 import java.time.Duration;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.SequencedMap;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import java.util.function.Predicate;
@@ -67,6 +73,7 @@ public final class SnapshotUploader {
   private @Nullable Runnable delayedStep;
   private Scheduler.Cancellable stepTimer = () -> {};
   private @Nullable WorkerMessage latestAcknowledgement;
+  private TriggerCheckpoint latestTrigger = TriggerCheckpoint.getDefaultInstance();
 
   /** {@code isCompaction} is for the snapshots beside the entries of the checkpoint log. */
   public SnapshotUploader(
@@ -100,6 +107,11 @@ public final class SnapshotUploader {
             .register(meters);
   }
 
+  /** Must precede the snapshot of the trigger's barrier. */
+  public void recordTrigger(TriggerCheckpoint trigger) {
+    latestTrigger = trigger;
+  }
+
   /**
    * Takes ownership of {@code snapshot}. It supersedes every earlier one. Its spread starts after
    * {@code delay}.
@@ -109,7 +121,7 @@ public final class SnapshotUploader {
     queueUpload(
         new SnapshotUpload(
             snapshot,
-            List.of(),
+            new LinkedHashMap<>(),
             objectName,
             createCopy(snapshot, objectName),
             selectBlockOrders(snapshot)),
@@ -118,7 +130,7 @@ public final class SnapshotUploader {
   }
 
   /** Like {@link #uploadSnapshot}, at once and with the blocks of other workers. */
-  void uploadEntry(WorkerSnapshot entry, List<ObjectPart> parts, String objectName) {
+  void uploadEntry(WorkerSnapshot entry, SequencedMap<Long, ObjectPart> parts, String objectName) {
     queueUpload(
         new SnapshotUpload(
             entry, parts, objectName, createCopy(entry, objectName), selectBlockOrders(entry)),
@@ -146,7 +158,7 @@ public final class SnapshotUploader {
           var upload =
               new SnapshotUpload(
                   entry,
-                  List.of(),
+                  new LinkedHashMap<>(),
                   objectName,
                   copy,
                   entry.stageNames().stream().map(_ -> new BlockOrder()).toList());
@@ -230,7 +242,12 @@ public final class SnapshotUploader {
                     finishUpload(
                         upload,
                         () ->
-                            acknowledgeCheckpoint(upload.snapshot, upload.getObject(), startNanos));
+                            acknowledgeCheckpoint(
+                                upload.snapshot,
+                                upload.getObject(),
+                                CheckpointPart.newBuilder()
+                                    .addAllIncludedIncarnations(upload.includedIncarnations),
+                                startNanos));
                   } else {
                     scheduleStep(upload, startNanos, durationNanos, upload.getWrittenFraction());
                   }
@@ -296,9 +313,15 @@ public final class SnapshotUploader {
     startNextUpload();
   }
 
-  /** Without {@code object}, the worker has no blocks or its writer has them. */
+  /**
+   * Without {@code object}, the worker has no blocks or {@code part} names the writer that has
+   * them.
+   */
   void acknowledgeCheckpoint(
-      WorkerSnapshot snapshot, Optional<CheckpointObject> object, long startNanos) {
+      WorkerSnapshot snapshot,
+      Optional<CheckpointObject> object,
+      CheckpointPart.Builder part,
+      long startNanos) {
     long uploadNanos = environment.getClock().getElapsedNanos() - startNanos;
     CheckpointAcknowledgement.Builder acknowledgement =
         CheckpointAcknowledgement.newBuilder()
@@ -306,6 +329,7 @@ public final class SnapshotUploader {
             .setAttempt(snapshot.attempt().value())
             .setCheckpointId(snapshot.checkpointId().value())
             .setInput(snapshot.input())
+            .setPart(completePart(snapshot, part))
             .setStateBytes(stateBytes.getAsLong())
             .setRejectedRecordCount(snapshot.countRejectedRecords())
             .setAlignmentMicros(NANOSECONDS.toMicros(snapshot.alignmentNanos()))
@@ -333,6 +357,18 @@ public final class SnapshotUploader {
     latestAcknowledgement =
         WorkerMessage.newBuilder().setCheckpointAcknowledgement(acknowledgement).build();
     leader.accept(latestAcknowledgement);
+  }
+
+  private CheckpointPart.Builder completePart(
+      WorkerSnapshot snapshot, CheckpointPart.Builder part) {
+    SavePlan plan = snapshot.savePlan();
+    CheckpointId baseId =
+        plan.isLogged() && !isCompaction ? plan.baseCheckpointId() : plan.snapshotBaseId();
+    if (latestTrigger.getCheckpointId() == snapshot.checkpointId().value()) {
+      part.setParticipantCount(latestTrigger.getParticipantCount());
+    }
+    return part.setKeyGroups(KeyGroupSets.encode(snapshot.keyGroups()))
+        .setBaseCheckpointId(baseId.value());
   }
 
   private void declineCheckpoint(WorkerSnapshot snapshot, Exception failure) {

@@ -84,6 +84,9 @@ public final class ReplicationChecker {
       long keyGroupCount = (Integer) fields.get("key_group_count");
       caseCounts.merge(ReplicationCase.BACKUP_USED_IN_FALLBACK, keyGroupCount, Long::sum);
     }
+    events.checkInvariant(
+        !type.equals("backup_gap_detected"),
+        () -> "M1: %s has found a gap: %s".formatted(worker, fields));
     if (type.equals("backup_interrupted")) {
       protection.recordInterruption(worker);
     }
@@ -106,6 +109,10 @@ public final class ReplicationChecker {
           () -> "M1: %s was reported before it committed".formatted(fields));
     } else if (type.equals("replication_skipped")) {
       skippedIds.add((Long) fields.get("checkpoint_id"));
+    } else if (type.equals("checkpoint_incomplete")) {
+      events.checkInvariant(
+          (Boolean) fields.get("adopted"),
+          () -> "D6: a leader's own upload is incomplete: " + fields);
     }
   }
 
