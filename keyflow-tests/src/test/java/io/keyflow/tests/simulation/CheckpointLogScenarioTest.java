@@ -288,7 +288,11 @@ class CheckpointLogScenarioTest extends SimulationScenario {
     boolean hasFirstSplit =
         cluster.getMetadata().getAttempt().getAssignment().getWorkers(0).getSplitsCount() > 0;
     SimulatedWorker leaving = cluster.getMembers().get(hasFirstSplit ? 1 : 0);
-    events.schedule(Duration.ofSeconds(2), () -> { var _ = leaving.getController().requestDrain(); });
+    events.schedule(
+        Duration.ofSeconds(2),
+        () -> {
+          var _ = leaving.getController().requestDrain();
+        });
     events.schedule(
         Duration.ofSeconds(3),
         () -> leader.getStore().setUploadDuration(".manifest", Duration.ofSeconds(30)));
