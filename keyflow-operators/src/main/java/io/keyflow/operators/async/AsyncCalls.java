@@ -27,7 +27,10 @@ public interface AsyncCalls {
 
   void setHost(Host host);
 
-  /** While {@code isPaused}, the calls that have begun continue, and no other event gets one. */
+  /**
+   * While {@code isPaused}, the calls that have begun continue. So do held keys with the events
+   * behind them, as in any other stage, because later stages may free their state only afterwards.
+   */
   void setPaused(boolean isPaused);
 
   /** Sets the time up to which all input precedes the events that arrive from now on (T1). */

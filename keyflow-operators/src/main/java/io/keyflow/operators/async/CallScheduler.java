@@ -100,6 +100,9 @@ public final class CallScheduler<O> implements AsyncCalls {
   private @Nullable AsyncCall<O> startingCall;
   private @Nullable Throwable recentFailure;
 
+  /** The key whose held event has just been removed, until the request for its later events. */
+  private @Nullable GroupedKey resumedKey;
+
   /** {@code firstCallListener} gets each key whose first call has finished. */
   public CallScheduler(
       AsyncOptions options, Starter<O> starter, Consumer<GroupedKey> firstCallListener) {
@@ -210,6 +213,8 @@ public final class CallScheduler<O> implements AsyncCalls {
     KeyCalls<O> keyCalls = callsByKey.get(key);
     if (keyCalls == null) {
       keyCalls = new KeyCalls<>(key, isHeld, firstSequence, firstArrival);
+      keyCalls.delayedEndSequence = key.equals(resumedKey) ? endSequence : 0;
+      resumedKey = null;
       callsByKey.put(key, keyCalls);
       addLimits(keyCalls);
     } else if (!keyCalls.firstArrival.equals(firstArrival)) {
@@ -245,6 +250,7 @@ public final class CallScheduler<O> implements AsyncCalls {
       return;
     }
     if (keyCalls.firstSequence + 1 == keyCalls.endSequence) {
+      resumedKey = keyCalls.isHeld ? key : null;
       discardCalls(key);
       return;
     }
@@ -334,13 +340,16 @@ public final class CallScheduler<O> implements AsyncCalls {
   }
 
   private @Nullable KeyCalls<O> findNextKey() {
-    if (isPaused || callCount >= capacity) {
+    if (callCount >= capacity) {
       return null;
     }
     if (!waitingHeldKeys.isEmpty() && (heldCallCount == 0 || heldCallCount < capacity / 2)) {
       return waitingHeldKeys.first();
     }
-    return waitingKeys.isEmpty() ? null : waitingKeys.first();
+    KeyCalls<O> oldest = waitingKeys.isEmpty() ? null : waitingKeys.first();
+    return oldest != null && (!isPaused || oldest.getNextSequence() < oldest.delayedEndSequence)
+        ? oldest
+        : null;
   }
 
   /**

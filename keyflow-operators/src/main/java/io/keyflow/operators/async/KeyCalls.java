@@ -24,6 +24,11 @@ final class KeyCalls<O> {
   /** The events before this sequence number are marked. */
   long markedEndSequence;
 
+  /**
+   * The events before this sequence number have waited behind a held one, and wait for no pause.
+   */
+  long delayedEndSequence;
+
   /** Whether a queue of the scheduler has this key, at the position of the next two fields. */
   boolean isWaiting;
 

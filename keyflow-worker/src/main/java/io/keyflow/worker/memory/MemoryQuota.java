@@ -17,6 +17,12 @@ public final class MemoryQuota {
   /** The rest is for records in flight, so that a replacement of equal capacity can restore. */
   private static final double MAX_STATE_SHARE = 0.9;
 
+  /** Of the capacity: the state up to which calls continue during a pause. */
+  private static final double MAX_STATE_SHARE_FOR_CALLS = 0.92;
+
+  /** Of the capacity: the pending events that may exceed that, because only calls remove them. */
+  private static final double MAX_PENDING_EXCESS_SHARE = 0.07;
+
   /** Of the memory beside state and backups. Beyond it, a checkpoint should free the rest. */
   private static final double TIGHT_TRANSIENT_SHARE = 0.75;
 
@@ -45,6 +51,7 @@ public final class MemoryQuota {
   private final WorkerMemory memory;
 
   private final AtomicLong stateBytes = new AtomicLong();
+  private final AtomicLong heldBytes = new AtomicLong();
   private final AtomicLong dirtyBytes = new AtomicLong();
   private final AtomicLong unstoredBytes = new AtomicLong();
   private final AtomicLong largestKeyGroupBytes = new AtomicLong();
@@ -91,6 +98,7 @@ public final class MemoryQuota {
   /** One keyed task's part of the quota. Confined to that task's thread. */
   public final class Account {
     private long taskStateBytes;
+    private long taskHeldBytes;
     private long taskDirtyBytes;
     private long taskUnstoredBytes;
     private long taskLargestKeyGroupBytes;
@@ -116,6 +124,14 @@ public final class MemoryQuota {
       }
       minAllocatedBytes = allocatedBytes;
       return true;
+    }
+
+    /** Records the size of the task's held and pending events, which are part of its state. */
+    public void setHeldBytes(long sizeBytes) {
+      if (sizeBytes != taskHeldBytes) {
+        heldBytes.addAndGet(sizeBytes - taskHeldBytes);
+        taskHeldBytes = sizeBytes;
+      }
     }
 
     public void setStatistics(StateStatistics statistics) {
@@ -201,6 +217,15 @@ public final class MemoryQuota {
     MemoryLimits limits = memory.getLimits();
     return (isReplaying ? stateBytes.get() >= limits.stateCapacityBytes() : isStateAtLimit(limits))
         || estimatePeakBytes() >= limits.allocatableBytes();
+  }
+
+  /** Returns whether the results of further calls fit, although the input must pause. */
+  public boolean hasRoomForResults() {
+    MemoryLimits limits = memory.getLimits();
+    double pendingBytes =
+        Math.min(heldBytes.get(), limits.stateCapacityBytes() * MAX_PENDING_EXCESS_SHARE);
+    return stateBytes.get() - pendingBytes < limits.stateCapacityBytes() * MAX_STATE_SHARE_FOR_CALLS
+        && estimatePeakBytes() < limits.allocatableBytes();
   }
 
   /** Returns whether the state itself is at its limit, so that no checkpoint can end a pause. */

@@ -7,7 +7,10 @@ package io.keyflow.worker.shuffle;
 public enum PauseRequest {
   NONE,
 
-  /** The state memory is full or not yet measured, but a recovery may replay its input (R2). */
+  /**
+   * The state memory is full or not yet measured, but a recovery may replay its input (R2), and
+   * pending events get their calls.
+   */
   NEW_INPUT,
   /** The state memory is full. Timers may be what frees it. */
   SOURCES,

@@ -231,11 +231,7 @@ final class KeyedEpoch<O> {
     input.setPauseRequest(
         pauseRequest
             .mergeWith(isAtHeldLimit ? PauseRequest.TIMERS : PauseRequest.NONE)
-            .mergeWith(
-                !isInputCaughtUp && epoch.memoryQuota().isExhausted(false)
-                    ? PauseRequest.NEW_INPUT
-                    : PauseRequest.NONE)
-            .mergeWith(isMemoryFull ? PauseRequest.SOURCES : PauseRequest.NONE));
+            .mergeWith(isAwaitingOffload ? PauseRequest.SOURCES : selectMemoryPause(isMemoryFull)));
     boolean areTablesCurrent = definition.tables().areCurrent();
     boolean areRetriesPaused = pauseRequest.includesRequest(PauseRequest.RETRIES);
     asyncCalls.setPaused(pauseRequest.includesRequest(PauseRequest.SOURCES));
@@ -282,12 +278,25 @@ final class KeyedEpoch<O> {
     return Tasklet.RUN_AGAIN;
   }
 
+  /** A replay, and calls that remove pending events, may use the reserve beyond the limit (L9). */
+  private PauseRequest selectMemoryPause(boolean isMemoryFull) {
+    if (isMemoryFull) {
+      return isInputCaughtUp && epoch.memoryQuota().hasRoomForResults()
+          ? PauseRequest.NEW_INPUT
+          : PauseRequest.SOURCES;
+    }
+    return !isInputCaughtUp && epoch.memoryQuota().isExhausted(false)
+        ? PauseRequest.NEW_INPUT
+        : PauseRequest.NONE;
+  }
+
   /** Updates this task's part of the memory quota, and returns whether the quota is exhausted. */
   private boolean checkMemory() {
     if (memoryAccount.isMeasurementDue()) {
       segmentDriver.measureState();
     }
     memoryAccount.setStatistics(statistics.getStateStatistics());
+    memoryAccount.setHeldBytes(heldEvents.getCountedBytes());
     if (!hasOverrunMemory && memoryAccount.isOverrun()) {
       hasOverrunMemory = true;
       epoch

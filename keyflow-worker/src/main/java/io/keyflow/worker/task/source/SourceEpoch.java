@@ -209,7 +209,7 @@ final class SourceEpoch<T> {
   /** A poll waits for input until its first record, which marks the task as busy. */
   private void recordActivity() {
     TaskActivity.State state = TaskActivity.State.IDLE;
-    if (!output.hasCredit() || output.isQuotaExhausted()) {
+    if (!output.hasCredit() || output.getPauseRequest() != PauseRequest.NONE) {
       state = TaskActivity.State.BACKPRESSURED;
     } else if (poller.hasRunningJobs()) {
       state = TaskActivity.State.BUSY;
@@ -540,15 +540,26 @@ final class SourceEpoch<T> {
     return Tasklet.RUN_AGAIN;
   }
 
-  /** Measures the backlog of a task that may not poll, and returns when to do so again. */
+  /**
+   * Measures the backlog of a task that may not poll, and returns when to do so again. A paused
+   * task also confirms its empty splits, because the timers that end the pause may wait for them
+   * (L9).
+   */
   private long refreshLag(SourceReader reader) {
     long nowNanos = clock.getElapsedNanos();
     if (nowNanos - nextLagSampleNanos >= LAG_REFRESH_INTERVAL_NANOS
         && !needsSeek
         && !poller.needsSeek()) {
       reader.refreshLag();
-      catchUp.countUnreadRecords(reader, nowNanos);
-      status.setLag(catchUp.measureLag());
+      if (isCaughtUp && output.getPauseRequest() != PauseRequest.NONE) {
+        catchUp.sampleReader(reader, false, nowNanos);
+        eventTime = computeEventTime();
+        writeProgress();
+        output.flush();
+      } else {
+        catchUp.countUnreadRecords(reader, nowNanos);
+        status.setLag(catchUp.measureLag());
+      }
       nextLagSampleNanos = nowNanos;
     }
     return LAG_REFRESH_INTERVAL_NANOS;
