@@ -66,7 +66,7 @@ class ApiCompatibilityIT {
     assertThat(listBreaks("../release-0.2.1/084e2116", jars))
         .filteredOn(ACCEPTED_BREAKS_SINCE_084E2116.asMatchPredicate().negate())
         .isEmpty();
-    assertThat(listBreaks("../release-0.3.0/ed64f5b8", jars)).isEmpty();
+    assertThat(listBreaks("../release-0.3.0/ed64f5b8/api", jars)).isEmpty();
   }
 
   /**
