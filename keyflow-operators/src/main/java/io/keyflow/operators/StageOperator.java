@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.keyflow.api.evolution.StageSchema;
 import io.keyflow.api.graph.StageNode;
+import io.keyflow.api.graph.TimerChain;
 import io.keyflow.api.time.EventTime;
 import io.keyflow.api.time.TimeDomain;
 import io.keyflow.operators.call.CallGuard;
@@ -79,7 +80,7 @@ public final class StageOperator<O> implements KeyedOperator {
     this.slots = slots;
     openWindows = new OpenWindowBound(stage);
     this.store = store;
-    timers = new TimerRunner(this, store);
+    timers = new TimerRunner(this, store, TimerChain.getMaxStepTimestamp(stage.timerFunction()));
     inputs = new InputMatcher(stage, jobFingerprint);
     caller = new FunctionCaller<>(stage, slots, inputs, store, output, guard, timerLoops);
     resetCaller(null);

@@ -29,6 +29,7 @@ final class TimerRunner {
 
   private final StageOperator<?> operator;
   private final KeyedStore store;
+  private final long maxStepTimestamp;
 
   // The times up to which timers are due.
   private long watermark = Long.MIN_VALUE;
@@ -39,7 +40,8 @@ final class TimerRunner {
   private boolean isEventTimeTimer;
   private long currentTimerTimestamp;
 
-  TimerRunner(StageOperator<?> operator, KeyedStore store) {
+  TimerRunner(StageOperator<?> operator, KeyedStore store, long maxStepTimestamp) {
+    this.maxStepTimestamp = maxStepTimestamp;
     this.operator = operator;
     this.store = store;
   }
@@ -96,7 +98,7 @@ final class TimerRunner {
     var addresses =
         new ArrayList<>(
             coldKeys.listColdTimerKeys(
-                FunctionContext.getDomainId(TimeDomain.EVENT_TIME), watermark, maxCount));
+                FunctionContext.getDomainId(TimeDomain.EVENT_TIME), getDueEventMillis(), maxCount));
     addresses.addAll(
         coldKeys.listColdTimerKeys(
             FunctionContext.getDomainId(TimeDomain.PROCESSING_TIME), dueMillis, maxCount));
@@ -132,7 +134,7 @@ final class TimerRunner {
 
   /** No processing-time timer is due if {@code processingMillis} is {@code Long.MIN_VALUE}. */
   private boolean fireDueTimer(GroupedKey key, long processingMillis) {
-    return fireDueTimer(key, TimeDomain.EVENT_TIME, watermark)
+    return fireDueTimer(key, TimeDomain.EVENT_TIME, getDueEventMillis())
         || (processingMillis != Long.MIN_VALUE
             && fireDueTimer(key, TimeDomain.PROCESSING_TIME, processingMillis));
   }
@@ -148,13 +150,17 @@ final class TimerRunner {
   }
 
   private @Nullable TimeDomain findDueDomain() {
-    if (isDue(getFirstTimerTimestamp(TimeDomain.EVENT_TIME), watermark)) {
+    if (isDue(getFirstTimerTimestamp(TimeDomain.EVENT_TIME), getDueEventMillis())) {
       return TimeDomain.EVENT_TIME;
     }
     return dueMillis != Long.MIN_VALUE
             && isDue(getFirstTimerTimestamp(TimeDomain.PROCESSING_TIME), dueMillis)
         ? TimeDomain.PROCESSING_TIME
         : null;
+  }
+
+  private long getDueEventMillis() {
+    return Math.max(watermark, maxStepTimestamp);
   }
 
   private static boolean isDue(long timerTimestamp, long now) {

@@ -46,4 +46,14 @@ public interface Source {
   default Optional<String> identifyData(String splitId, String identity) {
     return Optional.empty();
   }
+
+  /**
+   * Returns whether a split's ID can pass to other data while it is read, as a file's name does in
+   * a rotation. A read that names a record then waits until the reader has {@linkplain
+   * SourceReader#getKnownEndOffset found an end} of the split after that read began, which it must
+   * do only while the ID names the same data.
+   */
+  default boolean canReuseSplitIds() {
+    return false;
+  }
 }

@@ -40,8 +40,8 @@ final class FileCursor {
   /** A partial line that does not grow for this long is reported. */
   private static final long PARTIAL_LINE_REPORT_NANOS = Duration.ofSeconds(3).toNanos();
 
-  /** How often a deleted file is checked for its return. */
-  private static final long DELETED_CHECK_NANOS = Duration.ofSeconds(1).toNanos();
+  /** How often a deleted file is checked for its return. An end is valid for 500 ms. */
+  private static final long DELETED_CHECK_NANOS = Duration.ofMillis(400).toNanos();
 
   private final Context context;
   private final SplitPosition split;
@@ -126,7 +126,7 @@ final class FileCursor {
   }
 
   long getLagAgeNanos() {
-    return isDeleted ? 0 : System.nanoTime() - endOffsetNanos;
+    return System.nanoTime() - endOffsetNanos;
   }
 
   long fetchEndOffset() throws IOException {
@@ -322,6 +322,7 @@ final class FileCursor {
       file = JsonLinesFile.openSplit(context.sourcePath(), split.splitId());
     } catch (NoSuchFileException _) {
       acceptDeletion("it does not exist on this worker");
+      endOffsetNanos = openNanos;
       return null;
     }
     if (file.getSize() == 0) {
@@ -330,6 +331,7 @@ final class FileCursor {
         recordProgress(isAtEnd, State.CHANGED);
       }
       acceptDeletion("it was truncated to 0 bytes");
+      endOffsetNanos = openNanos;
       return null;
     }
     isDeleted = false;

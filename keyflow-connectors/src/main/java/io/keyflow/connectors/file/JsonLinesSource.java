@@ -45,6 +45,11 @@ public final class JsonLinesSource implements Source {
   }
 
   @Override
+  public boolean canReuseSplitIds() {
+    return true;
+  }
+
+  @Override
   public SourceReader createReader() {
     return new JsonLinesReader(path, followsRotation);
   }

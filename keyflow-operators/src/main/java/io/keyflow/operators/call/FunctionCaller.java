@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.keyflow.api.graph.IndexNode;
 import io.keyflow.api.graph.StageInput;
 import io.keyflow.api.graph.StageNode;
+import io.keyflow.api.graph.TimerChain;
 import io.keyflow.api.time.EventTime;
 import io.keyflow.api.time.TimeDomain;
 import io.keyflow.operators.index.IndexWriter;
@@ -151,7 +152,7 @@ public final class FunctionCaller<O> {
         domain == TimeDomain.EVENT_TIME ? timestamp : computeProcessingTimerTimestamp(),
         sourceTimestamp,
         RecordLayout.NO_SPLIT,
-        0);
+        TimerChain.isStep(stage.timerFunction(), domain, timestamp) ? RecordLayout.STEP_OFFSET : 0);
 
     Throwable failure = null;
     try {

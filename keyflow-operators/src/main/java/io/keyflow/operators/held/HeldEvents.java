@@ -3,6 +3,7 @@ package io.keyflow.operators.held;
 import io.keyflow.operators.async.AsyncCalls;
 import io.keyflow.operators.record.RecordOrigin;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.function.ObjLongConsumer;
 
 /**
@@ -113,6 +114,12 @@ public interface HeldEvents {
    */
   void visitEventOrigins(
       ObjLongConsumer<RecordOrigin> heldVisitor, ObjLongConsumer<RecordOrigin> pendingVisitor);
+
+  /** Passes every held or pending event to {@code visitor}, also one without a split. */
+  void visitEvents(Consumer<HeldEventOrigin> visitor);
+
+  /** Returns whether a step of a join is held, so that some record lacks pairs. */
+  boolean hasHeldSteps();
 
   /** Passes both kinds of events to {@code visitor}. */
   default void visitEventOrigins(ObjLongConsumer<RecordOrigin> visitor) {

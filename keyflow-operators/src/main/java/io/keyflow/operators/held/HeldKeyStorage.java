@@ -2,14 +2,17 @@ package io.keyflow.operators.held;
 
 import static java.util.Objects.requireNonNull;
 
+import io.keyflow.api.function.TimerFunction;
 import io.keyflow.api.graph.TimerChain;
 import io.keyflow.api.time.TimeDomain;
 import io.keyflow.operators.async.TimeMultiset;
 import io.keyflow.operators.call.FunctionContext;
 import io.keyflow.state.store.GroupedKey;
 import io.keyflow.state.store.KeyedStore;
+import java.util.HashSet;
 import java.util.List;
 import java.util.NavigableSet;
+import java.util.Set;
 import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
@@ -24,10 +27,13 @@ final class HeldKeyStorage {
   private final List<byte[]> inputSchemas;
   private final TimeMultiset watermarkLimits = new TimeMultiset();
   private final HeldInputTimes inputTimes = new HeldInputTimes();
+  private final TimerFunction<?> function;
+  private final Set<GroupedKey> keysWithSteps = new HashSet<>();
   private int keyCount;
   private int deferredKeyCount;
 
-  HeldKeyStorage(KeyedStore store, List<byte[]> inputSchemas) {
+  HeldKeyStorage(KeyedStore store, List<byte[]> inputSchemas, TimerFunction<?> function) {
+    this.function = function;
     this.store = store;
     this.inputSchemas = inputSchemas;
   }
@@ -38,6 +44,10 @@ final class HeldKeyStorage {
 
   int getDeferredKeyCount() {
     return deferredKeyCount;
+  }
+
+  boolean hasHeldSteps() {
+    return !keysWithSteps.isEmpty();
   }
 
   long getWatermarkLimit() {
@@ -58,9 +68,11 @@ final class HeldKeyStorage {
     deferredKeyCount = 0;
     watermarkLimits.clear();
     inputTimes.clearKeys();
+    keysWithSteps.clear();
     for (GroupedKey key : store.getHeldEntries().scanKeys()) {
       HeldKey header = readHeader(key);
       countKey(header);
+      updateKeysWithSteps(key);
       visitor.accept(key, header);
     }
     inputTimes.removeUnusedTimes();
@@ -132,6 +144,7 @@ final class HeldKeyStorage {
   /** Releases a key that has no items. */
   void removeKey(GroupedKey key, HeldKey header) {
     store.getHeldEntries().deleteHeader(key);
+    keysWithSteps.remove(key);
     keyCount--;
     endDeferral(header);
     watermarkLimits.removeTime(header.watermarkLimit);
@@ -140,6 +153,20 @@ final class HeldKeyStorage {
 
   void writeHeader(GroupedKey key, HeldKey header) {
     store.getHeldEntries().writeHeader(key, header.toBytes());
+    updateKeysWithSteps(key);
+  }
+
+  private void updateKeysWithSteps(GroupedKey key) {
+    if (!(function instanceof TimerChain)) {
+      return;
+    }
+    NavigableSet<Long> timers =
+        store.getHeldEntries().getTimers(key, FunctionContext.getDomainId(TimeDomain.EVENT_TIME));
+    if (!timers.isEmpty() && TimerChain.isStep(function, TimeDomain.EVENT_TIME, timers.first())) {
+      keysWithSteps.add(key);
+    } else {
+      keysWithSteps.remove(key);
+    }
   }
 
   void deleteFirstEvent(GroupedKey key, HeldKey header) {

@@ -81,7 +81,7 @@ public final class HeldKeys<O> implements HeldEvents {
     this.jobFingerprint = jobFingerprint;
 
     converter = new HeldEventConverter<>(stage, operator, jobFingerprint);
-    storage = new HeldKeyStorage(store, converter.getInputSchemas());
+    storage = new HeldKeyStorage(store, converter.getInputSchemas(), stage.timerFunction());
     pending = new PendingEvents<>(stage, operator, storage, converter, schedule::markReady);
     asyncCalls = pending.getCalls();
     runner = new HeldItemRunner<>(stage, operator, store, storage, converter, pending);
@@ -408,6 +408,20 @@ public final class HeldKeys<O> implements HeldEvents {
                 ResubmittedOffsets.removeMark(event.sourceOffset()));
           }
         });
+  }
+
+  @Override
+  public void visitEvents(Consumer<HeldEventOrigin> visitor) {
+    rebuildIndexesIfInvalid();
+    storage.visitEvents(
+        (header, event) ->
+            visitor.accept(HeldEventOrigin.of(event, isStageAsync() && header.failureCount == 0)));
+  }
+
+  @Override
+  public boolean hasHeldSteps() {
+    rebuildIndexesIfInvalid();
+    return storage.hasHeldSteps();
   }
 
   @Override

@@ -29,6 +29,9 @@ public final class RecordLayout {
   /** The split of a record that a timer emitted. */
   public static final int NO_SPLIT = -1;
 
+  /** With {@link #NO_SPLIT}, the offset of what derives from a step of a join. */
+  public static final long STEP_OFFSET = -2;
+
   private static final int DESTINATION_OFFSET = 4;
   private static final int KEY_LENGTH_OFFSET = 6;
   private static final int TIMESTAMP_OFFSET = 8;

@@ -115,6 +115,10 @@ public final class JobTime {
       merged.setHeldReadUpToMillis(
           Math.min(left.getHeldReadUpToMillis(), merged.getHeldReadUpToMillis()));
     }
+    if (left.hasFinishedReadUpToMillis()) {
+      merged.setFinishedReadUpToMillis(
+          Math.min(left.getFinishedReadUpToMillis(), merged.getFinishedReadUpToMillis()));
+    }
     return merged
         .setHasDelayedCalls(left.getHasDelayedCalls() || right.getHasDelayedCalls())
         .setAwaitsInputEnd(left.getAwaitsInputEnd() || right.getAwaitsInputEnd())

@@ -24,6 +24,11 @@ public interface ReadWait {
     return false;
   }
 
+  /** Returns the options for the read's later executions. */
+  default ReadOptions continueOptions(ReadOptions options) {
+    return options;
+  }
+
   /** Returns the size of the answer that this wait holds, or 0 if it holds none. */
   default long getRetainedBytes() {
     return 0;

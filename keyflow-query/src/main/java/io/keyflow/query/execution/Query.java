@@ -82,6 +82,9 @@ public final class Query {
   /** Sets what the previous execution of this query has waited for, until the next target. */
   void setWait(@Nullable ReadWait wait) {
     this.wait = wait;
+    if (wait != null) {
+      options = wait.continueOptions(options);
+    }
   }
 
   @Nullable ReadWait getWait() {

@@ -59,6 +59,7 @@ public final class SimulatedSource {
   private int firstListedSplit;
   private boolean isLagKnown = true;
   private boolean hasFingerprints;
+  private boolean canReuseSplitIds;
   private boolean identifiesData;
   private String splitIdPrefix = "";
   private int fixedPollRecordCount;
@@ -190,6 +191,11 @@ public final class SimulatedSource {
     this.endsPollsOnRequest = endsPollsOnRequest;
   }
 
+  /** Takes effect in the next epoch. */
+  public void enableSplitIdReuse() {
+    canReuseSplitIds = true;
+  }
+
   public void hideLag() {
     isLagKnown = false;
   }
@@ -210,6 +216,11 @@ public final class SimulatedSource {
   /** Returns one node's view, which also fails during {@code nodeOutage}. */
   public Source createNodeView(FaultPeriod nodeOutage) {
     return new Source() {
+      @Override
+      public boolean canReuseSplitIds() {
+        return canReuseSplitIds;
+      }
+
       @Override
       public Optional<String> identifyData(String splitId, String identity) {
         return identifiesData

@@ -54,6 +54,30 @@ class ConditionalReadScenarioTest extends SimulationScenario {
     assertThat(heldAnswer).isDone();
   }
 
+  /** A file that was rotated keeps its name and its offset in the job, until it is noticed. */
+  @Test
+  void answersOnlyOnceTheSourceHasCheckedAReusableSplitIdAfterTheReadBegan() {
+    startCluster(3);
+    cluster.getSource().enableSplitIdReuse();
+    getWorker(0).getProcess().killProcess();
+    driver.waitUntilServing(2);
+    var reader = new ConditionalReader(cluster);
+    InputEvent applied =
+        cluster.getProducer().listEvents(cluster.getProducer().getKeys().getFirst()).getFirst();
+    CompletableFuture<Totals> first = readAfter(reader, applied);
+    runForSeconds(1);
+    assertThat(first).isDone();
+
+    cluster.getSource().getOutage().activateFor(Duration.ofSeconds(2));
+    events.runFor(Duration.ofMillis(10));
+    CompletableFuture<Totals> second = readAfter(reader, applied);
+    runForSeconds(1);
+    assertThat(second).isNotDone();
+
+    runForSeconds(3);
+    assertThat(second).isDone();
+  }
+
   @Test
   void answersASavedReadOfAnUnchangedKeyAtOnceAndOfAHotKeyWithinTwoSaves() {
     startCluster(3);

@@ -152,8 +152,8 @@ final class EpochFactory {
   }
 
   /**
-   * A stage also lacks what earlier stages hold. A checkpoint of release 0.2.0 does not say since
-   * when.
+   * A stage also lacks what earlier stages hold or have not finished. A checkpoint of release 0.2.0
+   * does not say since when.
    */
   private List<Long> computeReadUpToMillisByStage(DataflowPlan plan) {
     List<Long> millisByStage = new ArrayList<>();
@@ -168,6 +168,10 @@ final class EpochFactory {
         if (clocks.getStage().equals(stageName)
             && (!clocks.hasSnapshotTimes() || clocks.getSnapshotTimes().hasHeldReadUpToMillis())) {
           millis = Math.min(millis, clocks.getSnapshotTimes().getHeldReadUpToMillis());
+        }
+        if (clocks.getStage().equals(stageName)
+            && clocks.getSnapshotTimes().hasFinishedReadUpToMillis()) {
+          millis = Math.min(millis, clocks.getSnapshotTimes().getFinishedReadUpToMillis());
         }
       }
     }

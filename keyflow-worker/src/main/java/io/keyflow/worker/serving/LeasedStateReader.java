@@ -274,7 +274,7 @@ final class LeasedStateReader implements BackendReader {
       return false;
     }
     if (!options.positions().isEmpty()) {
-      awaitPositions(route, ownership, keyGroup, options.positions());
+      awaitPositions(route, ownership, keyGroup, options);
     }
     ViewReader reader = route.getReader(keyGroup);
     // Read before the value, which therefore reflects at least this input (Q3).
@@ -336,8 +336,9 @@ final class LeasedStateReader implements BackendReader {
   }
 
   /** Precedes the read of the value, which therefore reflects these records (Q5). */
-  private static void awaitPositions(
-      ViewRoute route, Ownership ownership, int keyGroup, List<InputPosition> positions) {
+  private void awaitPositions(
+      ViewRoute route, Ownership ownership, int keyGroup, ReadOptions options) {
+    List<InputPosition> positions = options.positions();
     for (InputPosition position : positions) {
       if (!route.sourceNames.contains(position.source())) {
         throw new InvalidReadException(
@@ -348,8 +349,10 @@ final class LeasedStateReader implements BackendReader {
     AppliedOffsets applied =
         route.views.stages().getAppliedOffsets(route.stageIndex, route.getTaskIndex(keyGroup));
     applied.requestOffsets();
+    long startMillis =
+        options.startMillis() == 0 ? serving.getClusterMillis() : options.startMillis();
     for (InputPosition position : positions) {
-      var wait = new PositionWait(applied, position, ownership.attempt(), keyGroup);
+      var wait = new PositionWait(applied, position, ownership.attempt(), keyGroup, startMillis);
       if (!wait.isApplied()) {
         throw new ReadPendingException(wait);
       }

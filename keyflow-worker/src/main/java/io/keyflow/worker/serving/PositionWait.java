@@ -1,5 +1,6 @@
 package io.keyflow.worker.serving;
 
+import io.keyflow.query.backend.ReadOptions;
 import io.keyflow.query.backend.ReadWait;
 import io.keyflow.routing.InputPosition;
 import io.keyflow.worker.task.SplitCatalog;
@@ -13,13 +14,24 @@ final class PositionWait implements ReadWait {
   /** The number of the position's split in {@code splits}, or -1. */
   private record Resolution(SplitCatalog splits, int split) {}
 
+  /** Covers the difference between two workers' readings of the cluster time. */
+  private static final long CLOCK_MARGIN_MILLIS = 20;
+
   private final AppliedOffsets applied;
+  private final long startMillis;
   private final InputPosition position;
   private final long attempt;
   private final int keyGroup;
   private volatile @Nullable Resolution resolution;
 
-  PositionWait(AppliedOffsets applied, InputPosition position, long attempt, int keyGroup) {
+  /** The position's partition is the one that has its name at {@code startMillis}, or later. */
+  PositionWait(
+      AppliedOffsets applied,
+      InputPosition position,
+      long attempt,
+      int keyGroup,
+      long startMillis) {
+    this.startMillis = startMillis;
     this.applied = applied;
     this.position = position;
     this.attempt = attempt;
@@ -32,7 +44,15 @@ final class PositionWait implements ReadWait {
     return snapshot != null
         && snapshot.attempt() == attempt
         && snapshot.keyGroups().get(keyGroup)
-        && snapshot.offsets().containsRecord(findSplit(snapshot.splits()), position.offset());
+        && snapshot.offsets().containsRecord(findSplit(snapshot.splits()), position.offset())
+        && snapshot
+            .offsets()
+            .isIdCheckedAfter(findSplit(snapshot.splits()), startMillis + CLOCK_MARGIN_MILLIS);
+  }
+
+  @Override
+  public ReadOptions continueOptions(ReadOptions options) {
+    return options.withStartMillis(startMillis);
   }
 
   @Override
@@ -53,6 +73,9 @@ final class PositionWait implements ReadWait {
       return condition + ", whose partition the source does not have";
     }
     long nextOffset = snapshot.offsets().getNextOffset(split);
+    if (!snapshot.offsets().isIdCheckedAfter(split, startMillis + CLOCK_MARGIN_MILLIS)) {
+      return condition + ", as the source has not confirmed that the partition still has that name";
+    }
     if (nextOffset > position.offset()) {
       return condition + ", which is held after a failure of the job's code";
     }

@@ -171,6 +171,10 @@ public final class ServingState {
         timeNanos - lease.sumClockStopsSince(timeNanos), clock.getElapsedNanos());
   }
 
+  long getClusterMillis() {
+    return clock.getClusterMillis();
+  }
+
   public boolean hasRecentLeaderContact() {
     return clock.getElapsedNanos() < leaderDeadlineNanos;
   }

@@ -16,6 +16,10 @@ import org.jspecify.annotations.Nullable;
  * For each split upstream of a channel, the records whose results all precede a {@link Progress}
  * (Q5): those before the split's next offset, except for the held ones. Splits have the numbers of
  * their epoch's {@code SplitCatalog}. Immutable.
+ *
+ * <p>A split whose ID can pass to other data has a second entry, under a negative number: the
+ * cluster time at which its ID was last found to name the split's data. Release 0.3.0 merges and
+ * relays those entries like offsets.
  */
 public final class InputOffsets {
   /** Some of a split's records from {@code firstOffset} to {@code lastOffset} are held. */
@@ -55,6 +59,21 @@ public final class InputOffsets {
   /** Keeps both arrays. {@code splits} is in ascending order. */
   public static InputOffsets of(int[] splits, long[] nextOffsets) {
     return new InputOffsets(true, splits, nextOffsets, List.of());
+  }
+
+  /** Returns the number of the entry that has the time of a split's ID check. */
+  public static int toIdCheckNumber(int split) {
+    return -2 - split;
+  }
+
+  /** Returns whether the split's ID can pass to other data. */
+  public boolean hasIdCheck(int split) {
+    return split >= 0 && getNextOffset(toIdCheckNumber(split)) >= 0;
+  }
+
+  /** Returns whether the split's ID has still named its data after {@code clusterMillis}. */
+  public boolean isIdCheckedAfter(int split, long clusterMillis) {
+    return !hasIdCheck(split) || getNextOffset(toIdCheckNumber(split)) > clusterMillis;
   }
 
   public boolean isKnown() {

@@ -39,6 +39,11 @@ public final class SplitCatalog {
     return Math.max(-1, Collections.binarySearch(splits, split, ORDER));
   }
 
+  /** Returns -1 for an unknown split. */
+  public int getNumber(String sourceName, String splitName) {
+    return getNumber(SplitId.newBuilder().setSource(sourceName).setSplit(splitName).build());
+  }
+
   /**
    * Returns the number of the source's split that a client calls {@code partition}, or -1. Besides
    * its name, a split named {@code TOPIC-N} is called {@code N}.

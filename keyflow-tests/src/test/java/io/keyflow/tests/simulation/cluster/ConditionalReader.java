@@ -123,7 +123,7 @@ public final class ConditionalReader {
     private final String stage;
     private final String key;
     private final Map<Integer, Long> offsets;
-    private final ReadOptions options;
+    private ReadOptions options;
     private final CompletableFuture<Totals> answerFuture;
     private final long deadlineNanos = events.getNowNanos() + TIMEOUT.toNanos();
     private final AnswerChecker.ReadStart start;
@@ -177,6 +177,7 @@ public final class ConditionalReader {
         }
       } catch (ReadPendingException e) {
         wait = e.getWait();
+        options = wait.continueOptions(options);
         int waitingRunCount = runCount;
         Runnable repetition =
             () -> {

@@ -78,6 +78,7 @@ final class KeyedEpoch<O> {
   private final IndexDriver indexDriver;
   private final OffsetRelay offsetRelay;
   private final boolean followsStage;
+  private final UnfinishedWork unfinishedWork;
   private Watermark inputWatermark = Progress.INITIAL.eventTime();
   private boolean isOutputIdle;
   private long readUpToNanos = Progress.UNKNOWN_TIME;
@@ -122,6 +123,7 @@ final class KeyedEpoch<O> {
     clocks = new StageClocks(definition, operator, plan, timerGate);
     replayTracker = task.getReplayTracker();
     offsetRelay = new OffsetRelay(plan, task.getAppliedOffsets(), heldEvents, clock);
+    unfinishedWork = new UnfinishedWork(definition, operator, plan);
     indexDriver = new IndexDriver(operator.getIndexes(), plan.clocks(), plan.keyGroups(), clock);
     if (epoch.isRecovery()) {
       heldEvents.retryExceptions();
@@ -374,7 +376,8 @@ final class KeyedEpoch<O> {
     Barrier forwarded = clocks.recordBarrier(barrier);
     recordBarrierLag(barrier, epoch.jobClock().convertToJobMillis(startNanos));
     var outputs = output.writeBarrier(forwarded);
-    StageWatermark barrierClocks = indexDriver.recordFills(clocks.getSavedClocks());
+    StageWatermark barrierClocks =
+        unfinishedWork.recordFinishedTime(indexDriver.recordFills(clocks.getSavedClocks()));
     BackupCapture.Capture capture = task.prepareSnapshot(barrier);
     List<SegmentUsage> segments =
         capture.request().isUploaded() || capture.request().isStored()
@@ -470,6 +473,12 @@ final class KeyedEpoch<O> {
       epoch.listener().onLagDropped();
     }
     isProgressPending |= offsetRelay.updateOutputOffsets();
+    isProgressPending |=
+        unfinishedWork.recordInput(
+            heldEventDriver.limitReadUpToNanos(readUpToNanos),
+            offsetRelay.getOutputOffsets(),
+            clocks.getDueEventMillis(),
+            clocks.getDueMillis());
     long watermarkMillis = getOutputWatermarkMillis();
     // Tasks resume one by one. The next stage's WatermarkGate waits for those that still seem idle.
     boolean isIdle =
@@ -512,10 +521,10 @@ final class KeyedEpoch<O> {
                 Watermark.Backfill.NONE),
             hasCaughtUp,
             replayTracker.isFinished(),
-            heldEventDriver.limitReadUpToNanos(readUpToNanos),
+            unfinishedWork.getReadUpToNanos(),
             dueMillis,
             indexDriver.getUnfilledIndexes(),
-            offsetRelay.getOutputOffsets()));
+            unfinishedWork.getOffsets()));
     if (hasCaughtUp && !isCaughtUp) {
       isCaughtUp = true;
       epoch.listener().onCaughtUp();

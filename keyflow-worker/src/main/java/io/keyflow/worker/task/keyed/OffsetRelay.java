@@ -1,15 +1,10 @@
 package io.keyflow.worker.task.keyed;
 
 import io.keyflow.operators.held.HeldEvents;
-import io.keyflow.operators.record.RecordOrigin;
-import io.keyflow.protocol.manifest.SplitId;
 import io.keyflow.runtime.Clock;
 import io.keyflow.worker.shuffle.InputOffsets;
-import io.keyflow.worker.shuffle.InputOffsets.HeldRange;
-import java.util.ArrayList;
-import java.util.HashMap;
-import java.util.List;
-import java.util.Map;
+import java.util.LongSummaryStatistics;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Passes the {@link InputOffsets} of one epoch of a keyed task to its readers and to later stages
@@ -31,6 +26,11 @@ final class OffsetRelay {
   private final Clock clock;
   private InputOffsets inputOffsets = InputOffsets.UNKNOWN;
   private InputOffsets outputOffsets = InputOffsets.UNKNOWN;
+
+  /** Complete once no pair from a step at or before {@code waitingStepMillis} is stored. */
+  private @Nullable InputOffsets waitingOffsets;
+
+  private long waitingStepMillis;
   private boolean hasInputChanged;
   private long listedHeldBytes;
   private long nextListingNanos = Long.MIN_VALUE;
@@ -71,25 +71,35 @@ final class OffsetRelay {
     }
     hasInputChanged = false;
     listedHeldBytes = heldBytes;
-    outputOffsets = heldBytes == 0 ? inputOffsets : excludeHeldRecords();
+    if (heldBytes == 0) {
+      outputOffsets = inputOffsets;
+      waitingOffsets = null;
+    } else {
+      excludeStoredEvents();
+    }
     return true;
   }
 
-  private InputOffsets excludeHeldRecords() {
+  /** A pair from a join's step can be of any record, so offsets wait for all earlier such pairs. */
+  private void excludeStoredEvents() {
     long startNanos = clock.getElapsedNanos();
-    List<HeldRange> records = new ArrayList<>();
-    Map<Integer, Long> firstPendingOffsets = new HashMap<>();
-    heldEvents.visitEventOrigins(
-        (origin, offset) -> records.add(new HeldRange(findSplit(origin), offset, offset)),
-        (origin, offset) -> firstPendingOffsets.merge(findSplit(origin), offset, Math::min));
+    var events =
+        new StoredEventOffsets(
+            plan.epoch().splits(),
+            plan.clocks().hasJobTimeMillis() ? plan.clocks().getJobTimeMillis() : Long.MIN_VALUE);
+    heldEvents.visitEvents(events::addEvent);
+    InputOffsets offsets = events.excludeEvents(inputOffsets);
+    LongSummaryStatistics stepMillis = events.getStepJobMillis();
+    if (stepMillis.getCount() == 0) {
+      outputOffsets = offsets;
+      waitingOffsets = null;
+    } else if (waitingOffsets == null || stepMillis.getMin() > waitingStepMillis) {
+      outputOffsets = waitingOffsets == null ? outputOffsets : waitingOffsets;
+      waitingOffsets = offsets;
+      waitingStepMillis = stepMillis.getMax();
+    }
     long endNanos = clock.getElapsedNanos();
     nextListingNanos = endNanos + IDLE_TIME_PER_LISTING_TIME * (endNanos - startNanos);
-    return inputOffsets.limitNextOffsets(firstPendingOffsets).withHeldRanges(records);
-  }
-
-  private int findSplit(RecordOrigin origin) {
-    var id = SplitId.newBuilder().setSource(origin.source()).setSplit(origin.partition());
-    return plan.epoch().splits().getNumber(id.build());
   }
 
   private void publishOffsets() {

@@ -125,6 +125,11 @@ final class StageClocks {
     return timerMillis > dueMillis && timerMillis <= processingMillis;
   }
 
+  /** Returns the time up to which processing-time timers are due. */
+  long getDueMillis() {
+    return dueMillis;
+  }
+
   long getEventTimeMillis() {
     return saved.getEventTimeMillis();
   }

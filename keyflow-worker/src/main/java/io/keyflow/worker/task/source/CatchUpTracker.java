@@ -185,6 +185,9 @@ final class CatchUpTracker {
       long nextOffset = split.state.getNextOffset();
       boolean isAtEnd = recordCount == 0 && reader.getPosition(index) == nextOffset;
       split.endOffset = reader.getKnownEndOffset(index);
+      if (split.endOffset >= 0) {
+        split.state.setEndCheckMillis(clock.convertToClusterMillis(nowNanos - ageNanos));
+      }
       addRecordTime(split);
       split.lag.addSample(nextOffset, isAtEnd, split.endOffset, nowNanos - ageNanos, nowNanos);
       split.state.addSample(

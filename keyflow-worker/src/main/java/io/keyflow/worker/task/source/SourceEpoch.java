@@ -129,7 +129,9 @@ final class SourceEpoch<T> {
       definition.tables().requireCommittedRows();
     }
     splitFailures = new SplitFailures(definition.node().name(), splits.size());
-    offsets = new SplitOffsets(splits);
+    offsets =
+        new SplitOffsets(
+            splits, definition.connector().canReuseSplitIds() && !definition.node().isBounded());
     splits.forEach(split -> splitsById.put(split.getId(), split));
     checksSplitList =
         (definition.node().eventTime() != null || definition.hasTimeToLive())

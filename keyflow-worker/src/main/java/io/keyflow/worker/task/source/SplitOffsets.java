@@ -6,6 +6,7 @@ import io.keyflow.worker.shuffle.InputOffsets.HeldRange;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.stream.IntStream;
 
 /**
  * Reports which records of a source task's splits are in its output, while a read downstream
@@ -15,12 +16,27 @@ import java.util.List;
  */
 final class SplitOffsets {
   private final List<SplitState> splits;
+  private final boolean checksIds;
+
+  /** Any ID checks, in the reverse order of the splits, and then the splits. */
   private final int[] numbers;
+
   private InputOffsets reported = InputOffsets.UNKNOWN;
 
-  SplitOffsets(List<SplitState> splits) {
+  /** {@code checksIds} is for a source whose splits' IDs can pass to other data. */
+  SplitOffsets(List<SplitState> splits, boolean checksIds) {
     this.splits = splits.stream().sorted(Comparator.comparingInt(SplitState::getNumber)).toList();
-    numbers = this.splits.stream().mapToInt(SplitState::getNumber).toArray();
+    this.checksIds = checksIds;
+    numbers =
+        this.splits.stream()
+            .mapToInt(SplitState::getNumber)
+            .flatMap(
+                number ->
+                    checksIds
+                        ? IntStream.of(InputOffsets.toIdCheckNumber(number), number)
+                        : IntStream.of(number))
+            .sorted()
+            .toArray();
   }
 
   boolean isReportDue(boolean isRequested) {
@@ -35,10 +51,15 @@ final class SplitOffsets {
   private InputOffsets collectOffsets() {
     var nextOffsets = new long[numbers.length];
     List<HeldRange> heldRanges = new ArrayList<>();
-    for (int index = 0; index < numbers.length; index++) {
-      nextOffsets[index] = splits.get(index).getNextOffset();
-      for (HeldRecord record : splits.get(index).getHeldRecords()) {
-        heldRanges.add(new HeldRange(numbers[index], record.getOffset(), record.getOffset()));
+    int firstSplitIndex = numbers.length - splits.size();
+    for (int index = 0; index < splits.size(); index++) {
+      SplitState split = splits.get(index);
+      nextOffsets[firstSplitIndex + index] = split.getNextOffset();
+      if (checksIds) {
+        nextOffsets[firstSplitIndex - 1 - index] = split.getEndCheckMillis();
+      }
+      for (HeldRecord record : split.getHeldRecords()) {
+        heldRanges.add(new HeldRange(split.getNumber(), record.getOffset(), record.getOffset()));
       }
     }
     return InputOffsets.of(numbers, nextOffsets).withHeldRanges(heldRanges);

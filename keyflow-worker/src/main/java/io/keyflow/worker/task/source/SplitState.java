@@ -32,6 +32,7 @@ final class SplitState {
   private String fingerprint = "";
   private long recordTimeMillis = Long.MIN_VALUE;
   private long readUpToNanos = Long.MIN_VALUE;
+  private long endCheckMillis;
 
   /** {@code watermark} is null for a source without event time. */
   SplitState(
@@ -165,6 +166,15 @@ final class SplitState {
     if (watermark != null) {
       watermark.addSample(confirmedNanos, seemsEmpty, nowNanos);
     }
+  }
+
+  /** Returns the cluster time at which the reader last found the split's end, or 0. */
+  long getEndCheckMillis() {
+    return endCheckMillis;
+  }
+
+  void setEndCheckMillis(long clusterMillis) {
+    endCheckMillis = Math.max(0, clusterMillis);
   }
 
   /** Returns the greatest record timestamp so far, or {@code Long.MIN_VALUE}. */
