@@ -222,8 +222,8 @@ public final class MemoryQuota {
   /** Returns whether the results of further calls fit, although the input must pause. */
   public boolean hasRoomForResults() {
     MemoryLimits limits = memory.getLimits();
-    double pendingBytes =
-        Math.min(heldBytes.get(), limits.stateCapacityBytes() * MAX_PENDING_EXCESS_SHARE);
+    long maxExcessBytes = (long) (limits.stateCapacityBytes() * MAX_PENDING_EXCESS_SHARE);
+    long pendingBytes = Math.min(heldBytes.get(), maxExcessBytes);
     return stateBytes.get() - pendingBytes < limits.stateCapacityBytes() * MAX_STATE_SHARE_FOR_CALLS
         && estimatePeakBytes() < limits.allocatableBytes();
   }
