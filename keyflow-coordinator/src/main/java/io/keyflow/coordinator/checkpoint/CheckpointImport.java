@@ -24,7 +24,6 @@ import io.keyflow.protocol.metadata.MetadataCommand;
 import io.keyflow.runtime.Failures;
 import java.io.IOException;
 import java.io.InputStream;
-import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -131,7 +130,10 @@ public final class CheckpointImport {
             : context.getJobs().loadJob(metadata.getJob());
     JobDescriptor job =
         switch (deployment.continueState(
-            imported.getJob(), metadata.getJob(), importer.getRemovals(), Set.of())) {
+            imported.getJob(),
+            metadata.getJob(),
+            importer.getRemovals(),
+            importer.findRemovedStagesWithEvents(imported))) {
           case StateContinuation.Accepted accepted ->
               adoptJar(accepted.job(), header.getClusterId());
           case StateContinuation.Refused(String cause) -> throw new IOException(cause);

@@ -8,6 +8,7 @@ import io.keyflow.protocol.metadata.CompleteCheckpoint;
 import io.keyflow.protocol.rejected.ResubmissionPosition;
 import java.io.IOException;
 import java.util.Optional;
+import java.util.Set;
 
 /** Supplies the content of an operator's restore. Runs on the blocking executor. */
 @FunctionalInterface
@@ -44,6 +45,11 @@ public interface CheckpointImporter {
   /** Returns the stages and states of the imported checkpoint that the job may lack. */
   default Removals getRemovals() {
     return Removals.NONE;
+  }
+
+  /** Returns the stages of {@link #getRemovals} that have held or pending events. Blocks. */
+  default Set<String> findRemovedStagesWithEvents(Manifest imported) throws IOException {
+    return Set.of();
   }
 
   /** Adds the effects of {@link #importObjects} on the log, which commit with the checkpoint. */

@@ -33,6 +33,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntFunction;
 import java.util.stream.Stream;
@@ -91,6 +92,12 @@ final class StateImport implements CheckpointImporter {
   @Override
   public Removals getRemovals() {
     return restore.request().getRemovals();
+  }
+
+  /** The job may have saved further checkpoints between the restore's checks and its stop. */
+  @Override
+  public Set<String> findRemovedStagesWithEvents(Manifest imported) throws IOException {
+    return context.findStagesWithHeldEvents(store, imported, getRemovals().stageNames());
   }
 
   /**
@@ -159,6 +166,12 @@ final class StateImport implements CheckpointImporter {
     }
     if (restore.request().selectsOlderState()) {
       replacedSplits = plan.reachable().manifest().getInput().getSplitsList();
+      boolean isLatestCheckpoint =
+          isOfThisCluster && manifest.getCheckpointId() == context.getDurableCheckpointId();
+      if (!isLatestCheckpoint
+          && ReplacedPositions.describeUnsavedInput(plan.replacedInput(), sources).isEmpty()) {
+        replacedSplits = replacedSplits.stream().map(StateImport::advanceToCatchUpOffset).toList();
+      }
       List<SplitPosition> starts =
           ReplacedPositions.listMissingStarts(replacedSplits, manifest.getInput(), sources);
       manifest.getInputBuilder().addAllSplits(starts);
@@ -173,6 +186,16 @@ final class StateImport implements CheckpointImporter {
             keptCount,
             List.of()));
     return manifest.build();
+  }
+
+  /** Returns the position that {@code split} must reach before queries are answered (R2). */
+  private static SplitPosition advanceToCatchUpOffset(SplitPosition split) {
+    return split.getCatchUpOffset() > split.getNextOffset()
+        ? split.toBuilder()
+            .setNextOffset(split.getCatchUpOffset())
+            .setFingerprint(split.getCatchUpFingerprint())
+            .build()
+        : split;
   }
 
   /** Returns the number of rejected records in {@code object}. */
