@@ -10,8 +10,10 @@ import io.keyflow.tests.simulation.fault.DiskFaults;
 import io.keyflow.tests.simulation.fault.FaultInjector;
 import io.keyflow.tests.simulation.workload.CountingJob;
 import io.keyflow.testsupport.ExpectedFailure;
+import java.io.IOException;
 import java.time.Duration;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
@@ -209,6 +211,43 @@ class ColdKeyScenarioTest extends SimulationScenario {
     runForSeconds(2);
 
     assertThat(segments.sumMeter("segment.downloaded")).as("downloads after the restart").isZero();
+  }
+
+  @Test
+  @ExpectedFailure(bug = "216", message = "the replicated checkpoint")
+  void takesCheckpointsWhileAColdKeyIsUnreadable() {
+    startColdCluster(3);
+    cluster.getStore().getOutage().activateFor(Duration.ofSeconds(20));
+    new DiskFaults(cluster).injectFault(DiskFaultKind.STALL, getWorker(0), Duration.ofSeconds(20));
+    runForSeconds(3);
+    long checkpointId = cluster.getMetadata().getReplicatedCheckpoint().getCheckpointId();
+
+    runForSeconds(5);
+
+    assertThat(cluster.getMetadata().getReplicatedCheckpoint().getCheckpointId())
+        .as("the replicated checkpoint")
+        .isGreaterThan(checkpointId);
+  }
+
+  @Test
+  @ExpectedFailure(bug = "232", message = "NoSuchFileException: segments/")
+  void noticesThatTheStoreHasLostItsSegments() throws IOException {
+    startColdCluster(2);
+    driver.verifyFinalState();
+    segments.waitUntilGarbageIsBounded(2);
+    runForSeconds(10);
+    var store = cluster.getStore().createFaultFreeView();
+    for (String name : List.copyOf(cluster.getStore().getObjectNames())) {
+      if (name.endsWith(".segment")) {
+        store.deleteObject(name);
+      }
+    }
+
+    runForSeconds(60);
+
+    assertThat(segments.listStoredSegments().size() + driver.getStatus().waitReasons().size())
+        .as("a repair or a wait reason")
+        .isPositive();
   }
 
   @Test
