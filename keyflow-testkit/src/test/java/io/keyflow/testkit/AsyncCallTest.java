@@ -5,6 +5,7 @@ import static java.util.concurrent.CompletableFuture.failedFuture;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import io.keyflow.api.AsyncOptions;
 import io.keyflow.api.FailurePolicy;
@@ -13,11 +14,13 @@ import io.keyflow.api.JobBuilder;
 import io.keyflow.api.KeyedStream;
 import io.keyflow.api.Stage;
 import io.keyflow.api.codec.Codecs;
+import io.keyflow.api.evolution.JobComparison;
 import io.keyflow.api.evolution.Removals;
 import io.keyflow.api.function.AsyncFunction;
 import io.keyflow.api.state.ValueStateDescriptor;
 import io.keyflow.api.time.EventTime;
 import io.keyflow.api.window.Windows;
+import io.keyflow.testsupport.ExpectedFailure;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -53,6 +56,45 @@ class AsyncCallTest {
 
       completeRequests(harness, 0);
       assertThat(listOutputTimes(harness)).containsExactly(4L, 1L, 2L, 3L);
+    }
+  }
+
+  @Test
+  @ExpectedFailure(bug = "218", message = "the reported changes")
+  void reportsARequiredFieldThatPendingEventsLack() {
+    record LocatedScan(String parcel, long time, String facility) {}
+    Job changedJob =
+        builder ->
+            builder
+                .readJson("scans", LocatedScan.class)
+                .keyBy(LocatedScan.class, LocatedScan::parcel)
+                .mapAsync(
+                    "calls", scan -> startCall(new Scan(scan.parcel(), scan.time())), NO_RETRIES)
+                .writeJson("output", Scan.class, Scan::parcel);
+    try (var harness = createHarness(NO_RETRIES);
+        var changed = new JobHarness(changedJob)) {
+      sendScans(harness, "a", 1);
+
+      JobComparison comparison = changed.compareWith(harness.takeCheckpoint(), Removals.NONE);
+
+      assertThat(comparison.changes()).as("the reported changes").isNotEmpty();
+    }
+  }
+
+  @Test
+  @ExpectedFailure(bug = "219", message = "the called events")
+  void callsAHealthyKeyBesideTheRetriesOfHeldOnes() {
+    try (var harness =
+        createHarness(NO_RETRIES.withCapacity(1).withTimeout(Duration.ofSeconds(2)))) {
+      IntStream.range(0, 40).forEach(index -> sendScans(harness, "silent-" + index, 1));
+      sendScans(harness, "healthy", 2);
+
+      for (int second = 0; second < 200; second++) {
+        var _ = catchThrowable(() -> harness.advanceTime(Duration.ofSeconds(1)));
+        var _ = catchThrowable(harness::retryHeldEvents);
+      }
+
+      assertThat(listRequestedTimes()).as("the called events").contains(2L);
     }
   }
 

@@ -1,6 +1,7 @@
 package io.keyflow.testkit;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -23,6 +24,8 @@ import io.keyflow.api.index.IndexFunction;
 import io.keyflow.api.state.StateReader;
 import io.keyflow.api.state.ValueStateDescriptor;
 import io.keyflow.api.time.TimeDomain;
+import io.keyflow.testsupport.ExpectedFailure;
+import java.math.BigDecimal;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -82,6 +85,40 @@ class IndexTest {
           .containsExactly("a", "c");
       assertThat(listKeys(harness, "A", Map.of("from", "20", "to", "30")))
           .containsExactly("b", "c");
+    }
+  }
+
+  @Test
+  @ExpectedFailure(bug = "217", message = "the keys of the indexed value")
+  void holdsOnlyTheKeyWhoseSortKeyHasNoOrderedForm() {
+    IndexFunction<BigDecimal, String> function =
+        state -> new IndexEntry<>("A", new BigDecimal("100e" + readScan(state).time()), "");
+    try (var harness =
+        createHarness(
+            stage -> stage.withIndex("at", Codecs.of(BigDecimal.class), Codecs.STRING, function),
+            TIME_TO_LIVE)) {
+      sendScans(harness, "a A 1");
+
+      assertThatThrownBy(() -> sendScans(harness, "b A " + Integer.MAX_VALUE));
+
+      assertThatCode(() -> listKeys(harness, "A"))
+          .as("the keys of the indexed value")
+          .doesNotThrowAnyException();
+    }
+  }
+
+  @Test
+  @ExpectedFailure(bug = "236", message = "the keys after their TTL")
+  void continuesTheClockOfARestoredCheckpoint() {
+    try (var first = createHarness(BY_FACILITY);
+        var second = createHarness(BY_FACILITY)) {
+      first.advanceTime(Duration.ofDays(1));
+      sendScans(first, "a A 1");
+
+      second.restoreCheckpoint(first.takeCheckpoint());
+      second.advanceTime(TIME_TO_LIVE.multipliedBy(2));
+
+      assertThat(listKeys(second, "A")).as("the keys after their TTL").isEmpty();
     }
   }
 

@@ -9,6 +9,7 @@ import com.sun.net.httpserver.Headers;
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
 import io.keyflow.api.connector.CheckpointStore;
+import io.keyflow.testsupport.ExpectedFailure;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -79,6 +80,24 @@ class S3ResponseTest {
     assertThatIOException()
         .isThrownBy(() -> store.writeObject("object", new byte[S3Upload.PART_SIZE_BYTES + 1]))
         .withMessageContaining("Assembly failed");
+  }
+
+  @Test
+  @Tag("long")
+  @ExpectedFailure(bug = "224", message = "a read of a slow store")
+  void readSucceedsIfEveryReplyIsSlowerThanTheReadTimeout() throws IOException {
+    server.createContext(
+        "/",
+        exchange -> {
+          new CompletableFuture<Void>().completeOnTimeout(null, 1500, TimeUnit.MILLISECONDS).join();
+          sendBody(exchange, 206, "a");
+        });
+
+    try (CheckpointStore slowStore = createStore(1)) {
+      assertThatNoException()
+          .as("a read of a slow store")
+          .isThrownBy(() -> slowStore.openRange("object", 0, 1).close());
+    }
   }
 
   @Test

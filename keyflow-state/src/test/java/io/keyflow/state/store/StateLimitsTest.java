@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.keyflow.api.codec.Codecs;
 import io.keyflow.state.StateLayout;
 import io.keyflow.state.StateLimitException;
+import io.keyflow.testsupport.ExpectedFailure;
 import java.util.Collections;
 import java.util.List;
 import java.util.function.IntConsumer;
@@ -75,6 +76,23 @@ class StateLimitsTest {
     KeyTransaction transaction = test.beginTransaction("key");
 
     assertLimitIsReached(index -> transaction.registerTimer(0, index), "one call writes");
+  }
+
+  @Test
+  @ExpectedFailure(bug = "207", message = "the key group after the loads")
+  void loadsKeepAKeyGroupWithinItsLimit() {
+    String value = ELEMENT.repeat(1000);
+    int keyCount = 40;
+    for (int index = 0; index < keyCount; index++) {
+      test.addElement("key-" + index, TestStore.VALUE, value);
+      test.offloadAllKeys();
+    }
+
+    IntStream.range(0, keyCount).forEach(index -> test.beginTransaction("key-" + index));
+
+    assertThat(test.store.getStatistics().stateBytes())
+        .as("the key group after the loads")
+        .isLessThan(2L * MAX_KEY_GROUP_BYTES);
   }
 
   @Test

@@ -14,6 +14,7 @@ import io.keyflow.query.FakeNode;
 import io.keyflow.query.FakeWait;
 import io.keyflow.routing.Endpoint;
 import io.keyflow.routing.LocationTable;
+import io.keyflow.testsupport.ExpectedFailure;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -59,6 +60,21 @@ class KeyflowClientTest {
         .containsExactly(1L, 42L, 5L);
     assertThat(client.getRawView("length").get("").getValue()).contains("{\"key_length\":0}");
     assertThat(view.get("absent").getValue()).isEmpty();
+  }
+
+  @Test
+  @ExpectedFailure(bug = "215", message = "has not replied")
+  void answersAPlainReadWhileTenThousandWait() {
+    List.of(coordinator, first)
+        .forEach(node -> node.setTable(FakeNode.createTable("cluster", 2, first)));
+    var wait = new FakeWait(first, "w");
+    List<String> keys = IntStream.range(0, 10_000).mapToObj(index -> "w" + index).toList();
+    var _ = view.saved().getAllAsync(keys, Duration.ofMinutes(1));
+    await().atMost(Duration.ofMinutes(1)).until(() -> wait.getWaitingKeyCount() >= 8192);
+
+    await()
+        .during(Duration.ofSeconds(1))
+        .until(() -> view.get("bar", Duration.ofSeconds(2)).getValue().isPresent());
   }
 
   @Test

@@ -11,6 +11,7 @@ import io.keyflow.client.KeyflowException;
 import io.keyflow.http.ApiResponse;
 import io.keyflow.http.HttpRoute;
 import io.keyflow.query.FakeNode;
+import io.keyflow.query.FakeWait;
 import io.keyflow.query.RawConnection;
 import io.keyflow.routing.Endpoint;
 import io.keyflow.runtime.config.SecurityConfig;
@@ -19,6 +20,7 @@ import io.keyflow.runtime.security.CredentialMonitor;
 import io.keyflow.runtime.security.NodeSecurity;
 import io.keyflow.runtime.security.Permission;
 import io.keyflow.runtime.security.TokenFile;
+import io.keyflow.testsupport.ExpectedFailure;
 import io.netty.handler.ssl.JdkSslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslProvider;
@@ -71,6 +73,37 @@ class QuerySecurityTest {
     assertThatThrownBy(() -> readValue(readToken, otherAuthority))
         .isExactlyInstanceOf(KeyflowException.class)
         .hasMessageContaining("not trusted");
+  }
+
+  @Test
+  @ExpectedFailure(bug = "221", message = "the reply after the token's removal")
+  void endsAWaitingHttpReadOfAWithdrawnToken() throws IOException {
+    node.close();
+    NodeSecurity security = NodeSecurity.load(config);
+    node = new FakeNode(Map.of(), security);
+    var wait = new FakeWait(node, "k");
+    try (var connection = openTlsConnection(node.getAddress().getHttpEndpoint())) {
+      connection.sendBytes(
+          "GET /v1/state/length/k?isolation=saved&timeout_ms=60000 HTTP/1.1\r\nConnection: close\r\nAuthorization: Bearer "
+              + readToken
+              + "\r\n\r\n");
+      await().until(() -> wait.getWaitingKeyCount() == 1);
+      Files.writeString(config.readTokenFile().orElseThrow(), "the-next-read-token");
+      var monitor = new CredentialMonitor(security, List.of(), false, InstantSource.system());
+      await()
+          .pollInSameThread()
+          .until(
+              () -> {
+                monitor.checkCredentials();
+                return security.authenticate(readToken) == Permission.NONE;
+              });
+
+      wait.endWait();
+
+      assertThat(connection.readUntilClosed())
+          .as("the reply after the token's removal")
+          .doesNotContain("key_length");
+    }
   }
 
   @Test

@@ -7,7 +7,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.keyflow.api.AsyncOptions;
 import io.keyflow.api.EventStream;
 import io.keyflow.api.JobBuilder;
+import io.keyflow.api.codec.Codecs;
+import io.keyflow.api.state.ValueStateDescriptor;
 import io.keyflow.api.time.EventTime;
+import io.keyflow.testsupport.ExpectedFailure;
 import io.keyflow.worker.dataflow.CountingJob.Event;
 import io.keyflow.worker.memory.MemoryLimits;
 import java.io.IOException;
@@ -38,6 +41,35 @@ class DataflowMemoryPauseTest {
     answerPendingCalls();
 
     cluster.waitUntil(() -> cluster.sumCounts(COUNTING_STAGE) == EVENT_COUNT);
+  }
+
+  @Test
+  @ExpectedFailure(bug = "203", message = "the attempt's failure")
+  void waitsInsteadOfFailingWhenFewRecordsAddMuchState() {
+    var value = new ValueStateDescriptor<>("value", Codecs.of(byte[].class));
+    cluster.startJob(
+        job ->
+            readEvents(job)
+                .keyBy(Event.class, Event::key)
+                .process("values", (_, context) -> context.get(value).set(new byte[200_000]))
+                .withState(value),
+        1,
+        Map.of());
+    TestWorker worker = cluster.workers.getFirst();
+    worker.memory.limits = new MemoryLimits(8 << 20, 4 << 20, "the cgroup");
+
+    TestCluster.KEYS.forEach(key -> cluster.source.appendRecord(0, new Event(key, "", 0).toJson()));
+    for (int step = 0; step < 2000; step++) {
+      worker.dataflow.sampleStatistics();
+      cluster.advanceMillis(1);
+    }
+
+    assertThat(
+            worker.failure == null
+                ? worker.dataflow.sampleStatistics().getStateBytes()
+                : Long.MAX_VALUE)
+        .as("the state, unless the attempt's failure has discarded it")
+        .isLessThanOrEqualTo(8 << 20);
   }
 
   @Test
