@@ -144,7 +144,7 @@ public final class RestoreProcedure {
     RestorePlan plan =
         createPlan(
             request.addImportedPositions(readImportedPositions(request)), metadata, predecessorId);
-    JobDescriptor job = selectJob(plan);
+    JobDescriptor job = RestoredJob.selectJob(context, plan);
     RestoreResult result;
     try (var _ = context.jobs().pinJar(job.getCode().getJarName())) {
       result =
@@ -186,20 +186,6 @@ public final class RestoreProcedure {
                   .toList()
           : List.of();
     }
-  }
-
-  /** A cluster that has lost its log continues with the job that was deployed before (J1). */
-  private JobDescriptor selectJob(RestorePlan plan) throws IOException {
-    if (plan.request().configuredJob()) {
-      return JobDescriptor.getDefaultInstance();
-    }
-    if (plan.findLostCluster().isEmpty()) {
-      return plan.metadata().getJob();
-    }
-    ReplacedCheckpoint last = context.openLastCheckpoint(plan.findLostCluster());
-    return last.damagedManifestName().isPresent() && plan.getOrigin() == RestorePlan.Origin.LOST_LOG
-        ? manifests.readManifest(findManifestWithoutLog(plan)).getJob()
-        : last.manifest().getJob();
   }
 
   private RestoreResult executePlan(
