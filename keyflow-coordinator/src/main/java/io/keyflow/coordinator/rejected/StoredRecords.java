@@ -25,8 +25,9 @@ import tools.jackson.core.JacksonException;
 import tools.jackson.databind.node.ObjectNode;
 
 /**
- * Reads one cluster's rejected records and resubmissions for a savepoint or a restore. Both must
- * remain possible on a damaged store, so a corrupt or missing catalog or resubmission is skipped.
+ * Reads one cluster's rejected records and resubmissions for a savepoint or a restore. Both skip a
+ * corrupt or missing catalog, which only removes records. A restore must remain possible on a
+ * damaged store, so it also skips such a resubmission.
  *
  * <p>Thread ownership: confined to one thread. Every method blocks.
  */
@@ -37,6 +38,11 @@ public final class StoredRecords {
   interface Visitor {
     /** Receives both forms of a record. {@code json} has an ID if the record is listed. */
     void visitRecord(ObjectNode json, ResubmittedRecord record) throws IOException;
+  }
+
+  @FunctionalInterface
+  private interface FailureHandler {
+    void handleFailure(String objectName, IOException failure) throws IOException;
   }
 
   private final CheckpointStore store;
@@ -103,7 +109,7 @@ public final class StoredRecords {
     LongPredicate isIncluded = id -> precedesCheckpoint(id, checkpoint);
     try (var writer = new KeptRecordWriter(target, objectName, checkpoint.getCheckpointId())) {
       Visitor copier = (json, _) -> writer.writeRecord(json, List.of());
-      visitResubmissions(position, isIncluded, copier);
+      visitResubmissions(position, isIncluded, copier, StoredRecords::failSavepoint);
       visitFiles(isIncluded, copier);
       return writer.commitObject();
     }
@@ -153,6 +159,15 @@ public final class StoredRecords {
   void visitResubmissions(
       ResubmissionPosition start, LongPredicate checkpointFilter, Visitor visitor)
       throws IOException {
+    visitResubmissions(start, checkpointFilter, visitor, StoredRecords::skipDamagedObject);
+  }
+
+  private void visitResubmissions(
+      ResubmissionPosition start,
+      LongPredicate checkpointFilter,
+      Visitor visitor,
+      FailureHandler failureHandler)
+      throws IOException {
     LongStream.Builder digests = LongStream.builder();
     if (!resubmissions.isEmpty() && resubmissions.getLast().getSequence() > lastRemovedSequence) {
       visitFiles(
@@ -183,7 +198,7 @@ public final class StoredRecords {
               }
             });
       } catch (IOException e) {
-        skipDamagedObject(resubmission.getObjectName(), e);
+        failureHandler.handleFailure(resubmission.getObjectName(), e);
       }
     }
   }
@@ -194,6 +209,16 @@ public final class StoredRecords {
         RejectedCatalog.getDefaultInstance(),
         RejectedFile.listAllFiles(store, clusterId),
         List.of());
+  }
+
+  private static void failSavepoint(String name, IOException failure) throws IOException {
+    if (!CorruptCheckpointException.isDataFailure(failure)) {
+      throw failure;
+    }
+    throw new IOException(
+        "The savepoint would lack the records of the queued replay %s: %s. Repair that object, or drop it with `keyflow restore --skip-missing-input`."
+            .formatted(name, Failures.describeFailure(failure)),
+        failure);
   }
 
   static void skipDamagedObject(String name, IOException failure) throws IOException {

@@ -355,6 +355,18 @@ class RestoredRecordsTest extends RestoreScenario {
   }
 
   @Test
+  void savepointFailsIfAQueuedResubmissionIsCorrupt() throws IOException {
+    rejectOffsets(10, 1, 2);
+    resubmitOffset(1);
+    var resubmission = cluster.getMetadata().getOutput().getResubmissions(0);
+    cluster.store.writeObject(
+        resubmission.getObjectName(), new byte[(int) resubmission.getSizeBytes()]);
+
+    assertThatThrownBy(() -> cluster.writeSavepoint("savepoint"))
+        .hasMessageContaining("queued replay " + resubmission.getObjectName());
+  }
+
+  @Test
   void deletedRecordStaysDeletedAfterALateWriteAndALostLog() throws IOException {
     rejectOffsets(10, 1, 2);
     String name =
