@@ -47,6 +47,9 @@ public final class TableRows<V> implements ReferenceTable<V> {
   /** The objects of a header that a deferred value keeps. Like its value, they count twice. */
   private static final int HEADER_OVERHEAD_BYTES = 48;
 
+  /** Limits what a row counts for objects that it may share with other rows. */
+  private static final int MAX_BYTES_PER_ENCODED_BYTE = 128;
+
   /** A retry of {@link #decodeDeferredRows} ends after this many failures. */
   private static final int MAX_RETRY_FAILURE_COUNT = 16;
 
@@ -73,7 +76,7 @@ public final class TableRows<V> implements ReferenceTable<V> {
       String splitId,
       long offset,
       long timestamp,
-      int sizeBytes) {
+      long sizeBytes) {
     boolean isTombstone() {
       return value == null && error == null;
     }
@@ -340,6 +343,7 @@ public final class TableRows<V> implements ReferenceTable<V> {
     DeferredValue deferred = null;
     String error = readFailure == null ? null : countInvalidRecord(splitId, offset, readFailure);
     int contentBytes = 0;
+    long decodedBytes = 0;
     if (value != null && error == null) {
       try {
         contentBytes = value.length;
@@ -349,6 +353,10 @@ public final class TableRows<V> implements ReferenceTable<V> {
                 () ->
                     valueDecoder.decodeWithHeaders(
                         value, 0, value.length, RecordAttributes.of(null, headers), false));
+        if (decoded != null) {
+          decodedBytes =
+              RowSizes.estimateBytes(decoded, (long) MAX_BYTES_PER_ENCODED_BYTE * value.length);
+        }
       } catch (DecodeException e) {
         contentBytes = 0;
         error = countInvalidRecord(splitId, offset, String.valueOf(e.getMessage()));
@@ -380,7 +388,7 @@ public final class TableRows<V> implements ReferenceTable<V> {
         splitId,
         offset,
         timestamp,
-        ROW_OVERHEAD_BYTES + key.length() + 2 * contentBytes);
+        ROW_OVERHEAD_BYTES + key.length() + Math.max(decodedBytes, 2L * contentBytes));
   }
 
   private <T> T callDecoder(DecoderInput input, Supplier<T> call) {

@@ -11,6 +11,7 @@ import io.keyflow.api.format.SourceFormat;
 import io.keyflow.api.format.TopicRecord;
 import io.keyflow.api.format.WholeRecordDecoder;
 import io.keyflow.api.graph.TableNode;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
@@ -85,5 +86,32 @@ class TableRowsTest {
 
     assertThat(rows.decodeDeferredRows()).isEmpty();
     assertThat(rows.get("k")).isEqualTo("v");
+  }
+
+  @Test
+  void countsTheObjectsOfARowThatAreLargerThanItsEncoding() {
+    record Zone(String prefix, List<Integer> days) {}
+    SourceFormat<List<Zone>> format =
+        Formats.text()
+            .map(text -> text.chars().mapToObj(c -> new Zone("T" + c, List.of(c))).toList());
+    var rows = new TableRows<>(new TableNode<>("table", Formats.text(), format));
+
+    rows.applyRecord("0", 0, 0, new byte[500], RecordAttributes.of(new byte[1], List.of()), null);
+
+    assertThat(rows.getSizeBytes())
+        .as("a record, a string and a list each")
+        .isGreaterThan(500 * 80);
+  }
+
+  @Test
+  void limitsWhatARowWithACycleCounts() {
+    List<Object> cycle = new ArrayList<>();
+    cycle.add(cycle);
+    var rows =
+        new TableRows<>(new TableNode<>("table", Formats.text(), Formats.text().map(_ -> cycle)));
+
+    rows.applyRecord("0", 0, 0, new byte[10], RecordAttributes.of(new byte[1], List.of()), null);
+
+    assertThat(rows.getSizeBytes()).isEqualTo(160 + 1 + 10 * 128);
   }
 }
