@@ -129,9 +129,13 @@ public final class FeatureLevelController implements LeaderComponent {
     Stream<Node> workers =
         Stream.concat(membership.getMembers().stream(), membership.listLiveNonMembers().stream())
             .map(worker -> new Node(worker.getName(), "worker", worker.getVersion()));
+    Stream<Node> silentWorkers =
+        membership.listSilentWorkerNames().stream()
+            .map(name -> new Node(name, "worker", NodeVersion.getDefaultInstance()));
     return new FeatureLevelStatus(
         FeatureLevels.getLevelNumber(context.getMetadata()),
-        Stream.concat(Stream.concat(Stream.of(leader), followers), workers)
+        Stream.of(Stream.of(leader), followers, workers, silentWorkers)
+            .flatMap(nodes -> nodes)
             .sorted(Comparator.comparing(Node::role).thenComparing(Node::name))
             .toList());
   }

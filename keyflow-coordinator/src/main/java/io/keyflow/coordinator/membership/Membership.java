@@ -35,6 +35,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -141,6 +142,20 @@ public final class Membership implements LeaderComponent {
                     && worker.isConnected()
                     && !worker.getLiveness().getState().isFailed())
         .toList();
+  }
+
+  /**
+   * Returns the names of the non-members that have become silent within {@link #STANDBY_EXPIRY}
+   * without a drain, and that have no successor.
+   */
+  public Set<String> listSilentWorkerNames() {
+    Set<String> names = new TreeSet<>();
+    sessions.values().stream()
+        .filter(worker -> !isDraining(worker))
+        .forEach(worker -> names.add(worker.getName()));
+    Stream.concat(members.stream(), listLiveNonMembers().stream())
+        .forEach(worker -> names.remove(worker.getName()));
+    return names;
   }
 
   /** Returns the standbys that run {@code job}, have proved their store and are not draining. */

@@ -108,6 +108,16 @@ final class RedundancyMonitor implements LeaderComponent {
     } else if (membership.getMembers().stream().anyMatch(membership::isDraining)) {
       gaps.add("A draining worker waits for its handoff.");
     }
+    List<WorkerSession> unusable =
+        membership.getStandbys().stream()
+            .filter(
+                standby -> !metadata.getJob().hasCode() && !standby.canRunJob(metadata.getJob()))
+            .toList();
+    if (MetadataQueries.isServing(metadata) && !unusable.isEmpty()) {
+      gaps.add(
+          "Workers that get no key groups, because their job.jar, job settings or sources differ from the running job's: %d, including %s."
+              .formatted(unusable.size(), unusable.getFirst().getName()));
+    }
     if (!membership.getSuspects().isEmpty()) {
       gaps.add(
           "Suspected workers: %d, including %s."

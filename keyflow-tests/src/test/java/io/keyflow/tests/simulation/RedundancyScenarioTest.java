@@ -10,6 +10,7 @@ import io.keyflow.tests.simulation.cluster.ClusterSpec;
 import io.keyflow.tests.simulation.cluster.SimulatedWorker;
 import io.keyflow.tests.simulation.fault.FaultInjector;
 import io.keyflow.tests.simulation.workload.JobShape;
+import io.keyflow.testsupport.ExpectedFailure;
 import io.keyflow.testsupport.runtime.SimulatedProcess;
 import java.util.List;
 import java.util.Map;
@@ -55,6 +56,25 @@ class RedundancyScenarioTest extends SimulationScenario {
 
     cluster.startWorker(3);
     assertRedundantOnceReady(3);
+  }
+
+  @Test
+  void namesAWorkerThatHasTheJobOfTheCoordinatorsButNotTheRunningOne() {
+    startWorkerWithAnotherJar();
+
+    assertThat(driver.getStatus().redundancyGaps())
+        .singleElement()
+        .asString()
+        .contains("differ from the running job's: 1, including worker-3");
+  }
+
+  /** The bundled job's jar has other bytes in each release, also if its classes are the same. */
+  @Test
+  @ExpectedFailure(bug = "250", message = "the upgraded worker is ready")
+  void admitsAWorkerWithTheBundledJobOfAnotherRelease() {
+    startWorkerWithAnotherJar();
+
+    assertThat(passesReadinessProbe(3)).as("the upgraded worker is ready").isTrue();
   }
 
   @Test
@@ -188,6 +208,18 @@ class RedundancyScenarioTest extends SimulationScenario {
     driver.waitUntilServing(1);
     runForSeconds(2);
     waitForRedundancy();
+  }
+
+  private void startWorkerWithAnotherJar() {
+    startProtected(3, 1);
+    cluster.setJobFingerprint("version-2");
+    for (var coordinator : List.copyOf(cluster.getCoordinators())) {
+      coordinator.getProcess().killProcess();
+      cluster.startCoordinator(coordinator.getProcess().getHost());
+      runForSeconds(5);
+    }
+    cluster.startWorker(3);
+    runForSeconds(15);
   }
 
   private void waitForRedundancy() {
