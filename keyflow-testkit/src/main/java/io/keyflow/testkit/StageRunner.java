@@ -170,6 +170,7 @@ final class StageRunner<O> implements AutoCloseable {
           Optional.of(new String(viewReader.getJsonArray(), 0, viewReader.getJsonLength(), UTF_8));
       case ABSENT -> Optional.empty();
       case TOO_LARGE -> throw new IllegalStateException("The harness sets no size limit");
+      case AWAITS_TABLE -> throw new IllegalStateException("The harness never awaits a table");
       case UNFILLED ->
           throw new IllegalStateException("The index is not filled, since its function has failed");
       case NOT_OWNED, BUSY, COLD -> throw new IllegalStateException("The harness is closed");

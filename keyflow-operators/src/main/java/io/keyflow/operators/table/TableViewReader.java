@@ -60,13 +60,17 @@ public record TableViewReader(
       result = read.get();
     } catch (RuntimeException e) {
       if (lookupCount[0] > 0 && (!hadRequiredRows || isCausedByUndecodedRow(e))) {
-        return Result.BUSY;
+        return Result.AWAITS_TABLE;
       }
       throw e;
     }
-    return lookupCount[0] == 0 || (hadRequiredRows && !isAheadOfNextOwner.test(keyGroup))
-        ? result
-        : Result.BUSY;
+    if (lookupCount[0] == 0) {
+      return result;
+    }
+    if (isAheadOfNextOwner.test(keyGroup)) {
+      return Result.BUSY;
+    }
+    return hadRequiredRows ? result : Result.AWAITS_TABLE;
   }
 
   private static boolean isCausedByUndecodedRow(Throwable failure) {

@@ -26,6 +26,8 @@ public interface ViewReader {
     NOT_OWNED,
     /** The view is an index that may still lack keys (Q7). */
     UNFILLED,
+    /** The view needs a table that is not current, or a row that is not decoded yet (K9). */
+    AWAITS_TABLE,
     /** The state that the view reads, or its JSON, exceeds the size limit. */
     TOO_LARGE,
     /** The key is on disk. Load {@link #getMissingRecords}, and read again with them. */

@@ -306,12 +306,14 @@ final class LeasedStateReader implements BackendReader {
       case ABSENT ->
           result.setAbsent(
               ownership.attempt(), reader.getVersion(), serving.computeLagMillis(readUpToNanos));
-      case UNFILLED -> {
+      case UNFILLED, AWAITS_TABLE -> {
         if (!isStillServing(route, ownership, keyGroup)) {
           return false;
         }
         throw new ReadRefusedException(
-            "The index is being filled from the state. If this lasts, see `keyflow status`.");
+            outcome == ViewReader.Result.UNFILLED
+                ? "The index is being filled from the state. If this lasts, see `keyflow status`."
+                : "The view needs a reference table that is not current, or a row that is not decoded yet. If this lasts, see `keyflow status`.");
       }
       case TOO_LARGE -> throw new ReadSizeExceededException();
       case NOT_OWNED, BUSY, COLD -> {

@@ -15,6 +15,7 @@ import io.keyflow.api.metrics.JobCounter;
 import io.keyflow.operators.view.ViewReader;
 import io.keyflow.protocol.control.JobStatus;
 import io.keyflow.routing.KeyGroups;
+import io.keyflow.testsupport.ExpectedFailure;
 import io.keyflow.worker.dataflow.CountingJob.Event;
 import io.keyflow.worker.shuffle.TaskPartitioner;
 import io.keyflow.worker.task.WorkerJob;
@@ -258,7 +259,7 @@ class DataflowTableTest {
     isDecoderFailing = true;
     updateRow(0, "10");
     cluster.advanceMillis(10_000);
-    assertThat(readWeightView(owner, KEY)).isEqualTo("BUSY");
+    assertThat(readWeightView(owner, KEY)).isEqualTo("AWAITS_TABLE");
 
     isDecoderFailing = false;
     cluster.advanceMillis(10_000);
@@ -309,7 +310,7 @@ class DataflowTableTest {
     updateRow(0, "10");
     handoff.switchOwnership();
 
-    assertThat(readWeightView(receiver, KEY)).isEqualTo("BUSY");
+    assertThat(readWeightView(receiver, KEY)).isEqualTo("AWAITS_TABLE");
     assertThat(cluster.readCount(0, KEY)).as("a view without a lookup").isEqualTo(1);
     cluster.advanceMillis(4000);
     assertThat(readWeightView(receiver, KEY)).isEqualTo("10");
@@ -328,9 +329,9 @@ class DataflowTableTest {
     cluster.advanceMillis(11_000);
     handoff.switchOwnership();
 
-    assertThat(readWeightView(receiver, KEY)).isEqualTo("BUSY");
+    assertThat(readWeightView(receiver, KEY)).isEqualTo("AWAITS_TABLE");
     cluster.advanceMillis(6000);
-    assertThat(readWeightView(receiver, KEY)).isNotIn("BUSY", "1");
+    assertThat(readWeightView(receiver, KEY)).isNotIn("BUSY", "AWAITS_TABLE", "1");
   }
 
   @Test
@@ -348,7 +349,7 @@ class DataflowTableTest {
     assertThat(readWeightView(owner, KEY)).isEqualTo("1");
 
     cluster.advanceMillis(7000);
-    assertThat(readWeightView(owner, KEY)).isEqualTo("BUSY");
+    assertThat(readWeightView(owner, KEY)).isEqualTo("AWAITS_TABLE");
     cluster.advanceMillis(5000);
     assertThat(readWeightView(owner, KEY)).isEqualTo("10");
   }
@@ -405,6 +406,27 @@ class DataflowTableTest {
     cluster.table.compactAllRecords(0);
     cluster.advanceMillis(1000);
     assertSumAfterEvent(1);
+  }
+
+  @Test
+  @ExpectedFailure(bug = "249", message = "the deleted row")
+  void newWorkerLacksARowWhoseTombstoneInAnotherPartitionWasCompacted() {
+    cluster.table.appendKeyedRecord(0, "row", "1");
+    cluster.table.addSplit();
+    startJob(Map.of());
+    assertSumAfterEvent(1);
+    updateRow(1, null);
+    assertSumAfterEvent(1);
+    cluster.takeCheckpoint();
+    cluster.table.compactAllRecords(1);
+    cluster.createWorkers(this::defineJob, 1, Map.of());
+
+    cluster.startAttempt(List.of(cluster.workers.getLast()));
+    cluster.advanceMillis(1000);
+
+    assertThat(readWeightView(cluster.workers.getLast(), KEY))
+        .as("the deleted row")
+        .isEqualTo("ABSENT");
   }
 
   @Test
