@@ -11,7 +11,9 @@ import io.keyflow.protocol.rejected.ResubmissionPosition;
 import io.keyflow.protocol.rejected.ResubmittedRecord;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 
 /** The encoding of resubmissions, and the meaning of a position in them. */
 public final class Resubmissions {
@@ -61,6 +63,22 @@ public final class Resubmissions {
         length,
         (_, value) -> records.add(ResubmittedRecord.parseFrom(requireNonNull(value))));
     return records;
+  }
+
+  /**
+   * Output follows its destination to a renamed or rebound sink (R3).
+   *
+   * @param sinkUris the job's present bindings
+   */
+  public static String findPresentSink(ResubmittedRecord record, Map<String, String> sinkUris) {
+    if (record.getSinkUri().equals(sinkUris.get(record.getSink()))) {
+      return record.getSink();
+    }
+    return sinkUris.entrySet().stream()
+        .filter(uri -> record.getSinkUri().equals(uri.getValue()))
+        .map(Map.Entry::getKey)
+        .min(Comparator.naturalOrder())
+        .orElse(record.getSink());
   }
 
   /** Returns the rejected record for a failed resubmission of {@code record}. */

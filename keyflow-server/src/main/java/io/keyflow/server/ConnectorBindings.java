@@ -38,6 +38,13 @@ public record ConnectorBindings(Map<String, String> sourceUris, Map<String, Stri
         ConnectorUris.bindSinks(graph, Map.of(), code.getSinkUrisMap()));
   }
 
+  /** Returns {@link #sinkUris} without the dead-letter sink. */
+  Map<String, String> getJobSinkUris() {
+    var uris = new LinkedHashMap<>(sinkUris);
+    uris.remove(OutputRecords.REJECTED_SINK);
+    return uris;
+  }
+
   /** Returns the Kafka topics of the sources, then those of the sinks. */
   public List<String> listKafkaTopics() {
     return selectTopics(Stream.concat(sourceUris.values().stream(), sinkUris.values().stream()))

@@ -7,7 +7,6 @@ import io.keyflow.worker.control.JobLoader;
 import io.keyflow.worker.task.WorkerJob;
 import java.io.IOException;
 import java.nio.file.Path;
-import java.util.Map;
 
 /**
  * Loads the jobs of a worker, and binds their sources. It keeps no job, so that each can be
@@ -17,13 +16,13 @@ final class WorkerJobLoader implements JobLoader {
   private final KeyflowConfig config;
   private final JobRepository repository;
   private final Path configuredJar;
-  private final Map<String, String> configuredSourceUris;
+  private final ConnectorBindings configuredBindings;
 
   WorkerJobLoader(NodeContext context, CheckpointStore store) throws IOException {
     config = context.config();
     repository = new JobRepository(store, config.node().dataDirectory());
     configuredJar = context.job().jar();
-    configuredSourceUris = context.bindings().sourceUris();
+    configuredBindings = context.bindings();
   }
 
   /** A job without code is the configured one, to which a restore has returned. */
@@ -37,18 +36,23 @@ final class WorkerJobLoader implements JobLoader {
       return bindJob(
           loaded,
           job.getFingerprint(),
-          job.hasCode() ? job.getCode().getSourceUrisMap() : configuredSourceUris);
+          job.hasCode()
+              ? new ConnectorBindings(
+                  job.getCode().getSourceUrisMap(), job.getCode().getSinkUrisMap())
+              : configuredBindings);
     } catch (RuntimeException e) {
       loaded.close();
       throw e;
     }
   }
 
-  WorkerJob bindJob(LoadedJob job, String fingerprint, Map<String, String> sourceUris) {
+  WorkerJob bindJob(LoadedJob job, String fingerprint, ConnectorBindings bindings) {
     return new WorkerJob(
         job.graph(),
         fingerprint,
-        job.callInContext(() -> NodeContext.createSources(config, job.graph(), sourceUris)),
+        job.callInContext(
+            () -> NodeContext.createSources(config, job.graph(), bindings.sourceUris())),
+        bindings.getJobSinkUris(),
         job.classLoader(),
         job::close);
   }

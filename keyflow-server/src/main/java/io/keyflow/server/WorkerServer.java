@@ -57,8 +57,7 @@ public final class WorkerServer {
                 config.source()),
             config.query(),
             context.security(),
-            loader.bindJob(
-                context.job(), context.computeFingerprint(), context.bindings().sourceUris()),
+            loader.bindJob(context.job(), context.computeFingerprint(), context.bindings()),
             loader,
             store);
     Thread.setDefaultUncaughtExceptionHandler(WorkerServer::handleUncaughtFailure);

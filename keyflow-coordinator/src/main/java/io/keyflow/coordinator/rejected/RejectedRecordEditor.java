@@ -2,6 +2,7 @@ package io.keyflow.coordinator.rejected;
 
 import com.google.protobuf.ByteString;
 import io.keyflow.api.connector.CheckpointStore;
+import io.keyflow.checkpoint.Resubmissions;
 import io.keyflow.coordinator.store.OwnerCheck;
 import io.keyflow.protocol.manifest.InputPosition;
 import io.keyflow.protocol.metadata.ClusterMetadata;
@@ -15,10 +16,8 @@ import io.keyflow.runtime.Clock;
 import io.keyflow.runtime.NodeEnvironment;
 import java.io.IOException;
 import java.util.BitSet;
-import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.TreeMap;
 import java.util.function.LongConsumer;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
@@ -152,19 +151,6 @@ public final class RejectedRecordEditor {
     objects.deleteUnreferencedObjects(metadata);
   }
 
-  /** Output follows its destination to a renamed or rebound sink (R3). */
-  private String findPresentSink(ResubmittedRecord record) {
-    List<String> names =
-        new TreeMap<>(sinkUris.get())
-            .entrySet().stream()
-                .filter(uri -> record.getSinkUri().equals(uri.getValue()))
-                .map(Map.Entry::getKey)
-                .toList();
-    return names.isEmpty() || names.contains(record.getSink())
-        ? record.getSink()
-        : names.getFirst();
-  }
-
   /** Blank lines keep the IDs of the other records. */
   private void compactFile(RejectedFile file, BitSet removed) throws IOException {
     try (var lines = new LineReader(store, file, 0, 0);
@@ -244,7 +230,7 @@ public final class RejectedRecordEditor {
           resubmission.writeRecord(
               resubmitted.toBuilder()
                   .setPartitionShared(isShared)
-                  .setSink(findPresentSink(resubmitted))
+                  .setSink(Resubmissions.findPresentSink(resubmitted, sinkUris.get()))
                   .build());
         }
       }

@@ -5,8 +5,10 @@ import io.keyflow.api.evolution.JobSchema;
 import io.keyflow.api.graph.StageNode;
 import io.keyflow.operators.StageOperator;
 import io.keyflow.operators.record.InputMatcher;
+import io.keyflow.operators.record.OperatorOutput;
 import io.keyflow.operators.record.RecordLayout;
 import io.keyflow.operators.record.RecordMetadata;
+import io.keyflow.operators.record.RecordOrigin;
 import io.keyflow.state.store.GroupedKey;
 import java.util.Arrays;
 import java.util.HexFormat;
@@ -70,9 +72,13 @@ final class HeldEventConverter<O> {
   }
 
   int findInputIndex(HeldItem.Event event) {
-    boolean isOriginRemoved =
-        event.origin() != null && operator.getCaller().getOutput().isOriginRemoved(event.origin());
+    RecordOrigin origin = event.origin();
+    OperatorOutput<O> output = operator.getCaller().getOutput();
+    boolean isOriginRemoved = origin != null && output.isOriginRemoved(origin);
+    String storedSource = origin == null ? "" : origin.source();
+    String presentSource = origin == null ? null : output.findPresentSource(origin);
     if (!isOriginRemoved
+        && (origin == null || storedSource.equals(presentSource))
         && event.inputNames().equals(inputMatcher.getInputNames())
         && Arrays.equals(event.schema(), inputSchemas.get(event.inputIndex()))) {
       return event.inputIndex();
@@ -80,7 +86,8 @@ final class HeldEventConverter<O> {
     return inputMatcher.findInputIndex(
         event.inputIndex(),
         event.inputNames(),
-        event.origin() == null ? null : event.origin().source(),
+        storedSource,
+        presentSource,
         // An input that has replaced that of a removed source can have the same type.
         isOriginRemoved ? null : JobSchema.decodeSchema(event.schema()));
   }

@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.TreeSet;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -56,6 +57,31 @@ public final class InputMatcher {
   /** Returns, by input, the stored form of its events' schema. */
   public List<byte[]> encodeSchemas() {
     return inputs.stream().map(input -> JobSchema.encodeSchema(input.codec().getSchema())).toList();
+  }
+
+  /**
+   * Like {@link #findInputIndex(int, List, String, Schema)}, for an event whose split may have
+   * moved from {@code storedSource} to {@code presentSource}. A stored name can then denote another
+   * input.
+   */
+  public int findInputIndex(
+      int storedIndex,
+      List<String> storedNames,
+      String storedSource,
+      @Nullable String presentSource,
+      @Nullable Schema schema) {
+    if (presentSource == null || presentSource.equals(storedSource)) {
+      return findInputIndex(storedIndex, storedNames, presentSource, schema);
+    }
+    if (inputs.stream().anyMatch(input -> input.origins().sourceNames().contains(storedSource))) {
+      List<String> swappedNames =
+          storedNames.stream().map(name -> swapOrigins(name, storedSource, presentSource)).toList();
+      return findInputIndex(storedIndex, swappedNames, presentSource, schema);
+    }
+    // The source may have taken that name, or shared its topic with a source that had it before.
+    boolean wasNameTaken =
+        storedNames.stream().anyMatch(name -> listOrigins(name).contains(presentSource));
+    return findInputIndex(storedIndex, storedNames, presentSource, wasNameTaken ? null : schema);
   }
 
   /**
@@ -155,6 +181,22 @@ public final class InputMatcher {
   private static String describeInput(StageInput<?, ?> input) {
     return String.join(",", new TreeSet<>(input.origins().nodeNames()))
         + (input.name() == null ? "" : NAME_SEPARATOR + input.name());
+  }
+
+  private static List<String> listOrigins(String inputName) {
+    return List.of(inputName.split(NAME_SEPARATOR, -1)[0].split(",", -1));
+  }
+
+  private static String swapOrigins(String inputName, String first, String second) {
+    String origins =
+        listOrigins(inputName).stream()
+            .map(name -> name.equals(first) ? second : name.equals(second) ? first : name)
+            .sorted()
+            .collect(Collectors.joining(","));
+    return origins
+        + (inputName.contains(NAME_SEPARATOR)
+            ? inputName.substring(inputName.indexOf(NAME_SEPARATOR))
+            : "");
   }
 
   private static boolean hasRepeatedName(List<String> names) {

@@ -58,6 +58,11 @@ public interface OperatorOutput<O> {
     return RecordLayout.NO_SPLIT;
   }
 
+  /** Returns the name of the source that reads the split of {@code origin} now, if it is known. */
+  default String findPresentSource(RecordOrigin origin) {
+    return origin.source();
+  }
+
   /** Returns whether an upgrade has removed the source of {@code origin}, and not renamed it. */
   default boolean isOriginRemoved(RecordOrigin origin) {
     return false;

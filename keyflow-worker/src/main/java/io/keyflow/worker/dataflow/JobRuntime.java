@@ -116,7 +116,8 @@ final class JobRuntime implements JobStages {
             operators);
     coldRecords = new ColdRecordCache(segments::readRecord);
     resubmissionTask =
-        tasks.startResubmissionTask(environment, settings, code.graph(), code.sources());
+        tasks.startResubmissionTask(
+            environment, settings, code.graph(), code.sources(), code.sinkUris());
   }
 
   Tasks getTasks() {

@@ -79,6 +79,7 @@ record Tasks(List<List<SourceTask<?>>> sources, List<List<KeyedTask<?>>> stages)
               operators.get(stageIndex),
               stageIndex,
               StageEventTime.of(graph, stage),
+              connectors,
               tables,
               segments);
 
@@ -98,7 +99,8 @@ record Tasks(List<List<SourceTask<?>>> sources, List<List<KeyedTask<?>>> stages)
       NodeEnvironment environment,
       DataflowSettings settings,
       JobGraph graph,
-      Map<String, Source> connectors) {
+      Map<String, Source> connectors,
+      Map<String, String> sinkUris) {
     List<Boolean> hasEventTimeByStage =
         stages.stream()
             .map(stage -> stage.getFirst().getDefinition().eventTime().isDeclared())
@@ -109,6 +111,7 @@ record Tasks(List<List<SourceTask<?>>> sources, List<List<KeyedTask<?>>> stages)
                 graph,
                 settings.failures().jobFingerprint(),
                 connectors,
+                sinkUris,
                 hasEventTimeByStage,
                 settings.source(),
                 environment,
@@ -182,6 +185,7 @@ record Tasks(List<List<SourceTask<?>>> sources, List<List<KeyedTask<?>>> stages)
       KeyedOperatorFactory<O> operators,
       int stageIndex,
       StageEventTime eventTime,
+      Map<String, Source> connectors,
       ReferenceTables tables,
       SegmentStore segments) {
     return new KeyedTask.Definition<>(
@@ -194,6 +198,7 @@ record Tasks(List<List<SourceTask<?>>> sources, List<List<KeyedTask<?>>> stages)
         settings.failures(),
         settings.source().resolveMaxTimerDelay(),
         environment.getClock(),
+        connectors,
         tables,
         segments,
         () -> environment.getRandom().nextLong(),

@@ -12,6 +12,7 @@ import java.util.concurrent.CompletableFuture;
  * A loaded job, bound to its connectors.
  *
  * @param sources the connectors of the sources and the reference tables, by name
+ * @param sinkUris by name, for the sinks for which the job supplies no connector
  * @param classLoader the context class loader of each thread that runs the job's code
  * @param unloader runs once, on a thread that may block, when the job's last task has ended
  */
@@ -19,6 +20,7 @@ public record WorkerJob(
     JobGraph graph,
     String fingerprint,
     Map<String, Source> sources,
+    Map<String, String> sinkUris,
     ClassLoader classLoader,
     Runnable unloader) {
   /**
@@ -40,12 +42,13 @@ public record WorkerJob(
         StageOrder.sortStages(graph, schema.stages().stream().map(StageSchema::name).toList()),
         fingerprint,
         sources,
+        sinkUris,
         classLoader,
         unloader);
   }
 
   /** Creates a job whose classes are on the class path. */
   public WorkerJob(JobGraph graph, String fingerprint, Map<String, Source> sources) {
-    this(graph, fingerprint, sources, ClassLoader.getSystemClassLoader(), () -> {});
+    this(graph, fingerprint, sources, Map.of(), ClassLoader.getSystemClassLoader(), () -> {});
   }
 }

@@ -3,6 +3,7 @@ package io.keyflow.worker.control;
 import static io.keyflow.worker.control.WorkerFixture.LEASE;
 import static io.keyflow.worker.control.WorkerFixture.createGrant;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.keyflow.operators.view.ViewReader;
 import io.keyflow.protocol.control.AttemptFailure;
@@ -14,6 +15,7 @@ import io.keyflow.protocol.id.AttemptId;
 import io.keyflow.query.backend.BackendReader;
 import io.keyflow.query.backend.BackendReader.KeyWait;
 import io.keyflow.query.backend.QueryBackend;
+import io.keyflow.query.backend.ReadRefusedException;
 import io.keyflow.worker.task.WorkerJob;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -90,7 +92,8 @@ class QueryFencingTest {
     ClassLoader nodeLoader = Thread.currentThread().getContextClassLoader();
     ClassLoader jobLoader = new ClassLoader() {};
     worker.dataflow.code =
-        new WorkerJob(worker.dataflow.code.graph(), "fingerprint", Map.of(), jobLoader, () -> {});
+        new WorkerJob(
+            worker.dataflow.code.graph(), "fingerprint", Map.of(), Map.of(), jobLoader, () -> {});
     List<ClassLoader> viewLoaders = new ArrayList<>();
     worker.dataflow.duringRead =
         () -> viewLoaders.add(Thread.currentThread().getContextClassLoader());
@@ -418,6 +421,17 @@ class QueryFencingTest {
     worker.dataflow.readResult = ViewReader.Result.ABSENT;
     assertThat(worker.answersQuery(0)).isTrue();
     assertThat(worker.readResult.isPresent()).isFalse();
+  }
+
+  /** A client would take any other refusal for one of the whole worker. */
+  @Test
+  void refusesOnlyTheReadThatAwaitsATable() {
+    worker.startServing(1);
+    worker.dataflow.readResult = ViewReader.Result.AWAITS_TABLE;
+
+    assertThatThrownBy(() -> worker.answersQuery(0))
+        .isInstanceOf(ReadRefusedException.class)
+        .hasMessageContaining("reference table");
   }
 
   @Test

@@ -148,6 +148,28 @@ class RejectedRecordResubmissionTest {
   }
 
   @Test
+  void sendsASinksRecordToTheSinkThatHasItsTopicNow() throws IOException {
+    Job job =
+        builder -> {
+          var events = CountingJob.readEvents(builder);
+          events.writeJson("output", Event.class, Event::key);
+          events.writeJson("audit", Event.class, Event::key);
+        };
+    try (var cluster = new TestCluster(1, 1).startJob(job, 1, Map.of())) {
+      addResubmission(
+          List.of(
+              ResubmittedRecord.newBuilder()
+                  .setSink("output")
+                  .setSinkUri("kafka:audit")
+                  .setValue(ByteString.copyFromUtf8("set aside"))));
+      finishResubmissions(cluster);
+
+      assertThat(cluster.saved.getOutput(0)).isEmpty();
+      assertThat(cluster.saved.getOutput(1)).containsExactly("set aside");
+    }
+  }
+
+  @Test
   void rejectsAFailingRecordAgainOnceWithItsAttributes() throws IOException {
     Job job =
         builder ->

@@ -59,6 +59,7 @@ final class TestCluster implements AutoCloseable {
   final Map<TestWorker, Long> planDelayMillis = new HashMap<>();
 
   List<TestWorker> members = List.of();
+  String firstSourceSplitPrefix = "";
   String secondSourceSplitName = "0";
 
   long attempt;
@@ -236,7 +237,9 @@ final class TestCluster implements AutoCloseable {
               .setKeyGroups(KeyGroupSets.encode(keyGroups));
       for (int partition = index; partition < source.getSplitCount(); partition += members.size()) {
         worker.addSplits(
-            SplitId.newBuilder().setSource(SOURCE_NAME).setSplit(String.valueOf(partition)));
+            SplitId.newBuilder()
+                .setSource(SOURCE_NAME)
+                .setSplit(firstSourceSplitPrefix + partition));
       }
     }
     if (hasSecondSource) {

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.keyflow.api.connector.Source;
 import io.keyflow.api.graph.JobGraph;
+import io.keyflow.api.graph.SinkNode;
 import io.keyflow.operators.view.ViewReader;
 import io.keyflow.protocol.NodeAddress;
 import io.keyflow.protocol.control.AttemptFailure;
@@ -29,6 +30,7 @@ import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Collectors;
 
 /** A production data plane, and a control plane that records its reports. */
 final class TestWorker implements DataflowListener {
@@ -87,7 +89,14 @@ final class TestWorker implements DataflowListener {
             dataflowSettings,
             memory,
             new SegmentService(environment, store),
-            new WorkerJob(graph, "test", sources),
+            new WorkerJob(
+                graph,
+                "test",
+                sources,
+                graph.sinks().stream()
+                    .collect(Collectors.toMap(SinkNode::name, sink -> "kafka:" + sink.name())),
+                ClassLoader.getSystemClassLoader(),
+                () -> {}),
             environment.createScheduler("control"),
             this);
   }

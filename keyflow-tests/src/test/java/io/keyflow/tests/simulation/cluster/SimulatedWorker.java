@@ -482,7 +482,12 @@ public final class SimulatedWorker {
           CountingJob.HISTORY_SOURCE, cluster.getHistorySource().createNodeView(sourceOutage));
     }
     return new WorkerJob(
-        graph, fingerprint, sources, ClassLoader.getSystemClassLoader(), () -> loadedJobCount--);
+        graph,
+        fingerprint,
+        sources,
+        Map.of(),
+        ClassLoader.getSystemClassLoader(),
+        () -> loadedJobCount--);
   }
 
   private void exhaustHeapIf(boolean condition) {

@@ -2,6 +2,7 @@ package io.keyflow.worker.task.keyed;
 
 import static java.util.Objects.requireNonNull;
 
+import io.keyflow.api.connector.Source;
 import io.keyflow.api.graph.StageNode;
 import io.keyflow.operators.KeyedOperator;
 import io.keyflow.operators.KeyedOperatorFactory;
@@ -29,6 +30,7 @@ import io.keyflow.worker.task.TaskOutput;
 import java.time.Duration;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -53,6 +55,7 @@ public final class KeyedTask<O> extends MailboxTask implements HeldEventHandler 
       FailureSettings failures,
       Duration maxTimerDelay,
       Clock clock,
+      Map<String, Source> sources,
       ReferenceTables tables,
       SegmentStore segments,
       LongSupplier segmentNonces,
@@ -92,7 +95,10 @@ public final class KeyedTask<O> extends MailboxTask implements HeldEventHandler 
     appliedOffsets = new AppliedOffsets(definition.clock(), this::wakeUp);
     output =
         new StageOutput<>(
-            definition.stage().name(), definition.clock(), successor -> output = successor);
+            definition.stage().name(),
+            definition.sources(),
+            definition.clock(),
+            successor -> output = successor);
     operator =
         definition
             .operators()

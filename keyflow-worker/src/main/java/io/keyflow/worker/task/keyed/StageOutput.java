@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.keyflow.api.codec.CapacityExceededException;
 import io.keyflow.api.codec.DecodeException;
+import io.keyflow.api.connector.Source;
 import io.keyflow.api.graph.IndexNode;
 import io.keyflow.api.time.TimeDomain;
 import io.keyflow.operators.record.HeldSplitNumbers;
@@ -18,9 +19,11 @@ import io.keyflow.operators.record.UnroutableEventException;
 import io.keyflow.protocol.manifest.SplitId;
 import io.keyflow.runtime.Clock;
 import io.keyflow.worker.shuffle.ChannelWriter;
+import io.keyflow.worker.task.MovedSplits;
 import io.keyflow.worker.task.RejectedRecord;
 import io.keyflow.worker.task.SplitCatalog;
 import io.keyflow.worker.task.TaskOutput;
+import java.util.Map;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -36,13 +39,19 @@ final class StageOutput<O> implements OperatorOutput<O> {
   private static final long MIN_LOG_INTERVAL_NANOS = 1_000_000_000;
 
   private final String stageName;
+  private final Map<String, Source> sources;
   private final Clock clock;
   private final Consumer<StageOutput<O>> successorListener;
   private @Nullable TaskOutput<O> edges;
   private @Nullable SplitCatalog splits;
   private long nextLogNanos;
 
-  StageOutput(String stageName, Clock clock, Consumer<StageOutput<O>> successorListener) {
+  StageOutput(
+      String stageName,
+      Map<String, Source> sources,
+      Clock clock,
+      Consumer<StageOutput<O>> successorListener) {
+    this.sources = sources;
     this.stageName = stageName;
     this.clock = clock;
     this.successorListener = successorListener;
@@ -143,6 +152,11 @@ final class StageOutput<O> implements OperatorOutput<O> {
   }
 
   @Override
+  public String findPresentSource(RecordOrigin origin) {
+    return MovedSplits.findPresentSource(origin, requireNonNull(splits), sources);
+  }
+
+  @Override
   public int findSplit(RecordOrigin origin) {
     int number =
         requireNonNull(splits)
@@ -156,7 +170,7 @@ final class StageOutput<O> implements OperatorOutput<O> {
 
   @Override
   public OperatorOutput<O> createSuccessor() {
-    var successor = new StageOutput<>(stageName, clock, successorListener);
+    var successor = new StageOutput<>(stageName, sources, clock, successorListener);
     successor.connectEdges(getEdges().createSuccessor(), requireNonNull(splits));
     successorListener.accept(successor);
     return successor;

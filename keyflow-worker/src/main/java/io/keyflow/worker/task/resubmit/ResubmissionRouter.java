@@ -1,7 +1,5 @@
 package io.keyflow.worker.task.resubmit;
 
-import static java.util.Objects.requireNonNull;
-
 import io.keyflow.api.codec.ByteWriter;
 import io.keyflow.api.format.Formats;
 import io.keyflow.api.format.RecordHeader;
@@ -19,12 +17,14 @@ import io.keyflow.checkpoint.Resubmissions;
 import io.keyflow.operators.call.CallGuard;
 import io.keyflow.operators.call.CallTimeoutException;
 import io.keyflow.operators.record.RecordMetadata;
+import io.keyflow.operators.record.RecordOrigin;
 import io.keyflow.operators.record.ResubmittedOffsets;
 import io.keyflow.operators.record.SourceRecordProcessor;
 import io.keyflow.protocol.manifest.SplitId;
 import io.keyflow.protocol.rejected.ResubmittedRecord;
 import io.keyflow.runtime.Clock;
 import io.keyflow.worker.shuffle.ChannelWriter;
+import io.keyflow.worker.task.MovedSplits;
 import io.keyflow.worker.task.RejectedRecord;
 import io.keyflow.worker.task.TaskEpoch;
 import io.keyflow.worker.task.TaskOutput;
@@ -32,7 +32,6 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -150,24 +149,14 @@ final class ResubmissionRouter {
     return "The job has no source '%s'".formatted(record.getSource());
   }
 
-  /**
-   * A record follows its split to a renamed or rebound source, as the split's position does (R3).
-   * Another source of the same topic has read the record itself.
-   */
+  /** Another source of the same topic has read the record itself. */
   private String findPresentSource(ResubmittedRecord record) {
-    List<SplitId> namesakes = epoch.splits().listSplitsNamed(record.getPartition());
-    return !record.getPartitionShared()
-            && namesakes.size() == 1
-            && isNamedAfterItsData(namesakes.getFirst())
-        ? namesakes.getFirst().getSource()
-        : record.getSource();
-  }
-
-  /** A Kafka partition is, but files of unrelated sources can have one name. */
-  private boolean isNamedAfterItsData(SplitId split) {
-    return requireNonNull(definition.sources().get(split.getSource()))
-        .identifyData(split.getSplit(), "")
-        .equals(Optional.of(split.getSplit()));
+    return record.getPartitionShared()
+        ? record.getSource()
+        : MovedSplits.findPresentSource(
+            new RecordOrigin(record.getSource(), record.getPartition()),
+            epoch.splits(),
+            definition.sources());
   }
 
   private @Nullable String sendToStage(ResubmittedRecord record) {
@@ -209,8 +198,9 @@ final class ResubmissionRouter {
   }
 
   private @Nullable String sendToSink(ResubmittedRecord record) {
+    String sinkName = Resubmissions.findPresentSink(record, definition.sinkUris());
     for (SinkNode sink : definition.graph().sinks()) {
-      if (sink.name().equals(record.getSink())) {
+      if (sink.name().equals(sinkName)) {
         output.emitProvisionally(new Delivery(sink, record), metadata);
         return null;
       }

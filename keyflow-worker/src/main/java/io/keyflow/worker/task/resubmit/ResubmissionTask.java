@@ -58,6 +58,7 @@ public final class ResubmissionTask extends MailboxTask {
       JobGraph graph,
       String jobFingerprint,
       Map<String, Source> sources,
+      Map<String, String> sinkUris,
       List<Boolean> hasEventTimeByStage,
       SourceConfig config,
       NodeEnvironment environment,

@@ -42,6 +42,7 @@ final class StoredEvents {
     return matcher.findInputIndex(
         record.getInputIndex(),
         inputNames,
+        record.getSource(),
         sourceName,
         record.hasPayload() && !isSourceRemoved ? decodeSchema(record) : null);
   }
