@@ -6,8 +6,8 @@ Found by three independent testers (models). After an earlier stop of 70 s, 100 
 
 **Fix.** Each key's line has the checkpoint's `job_time`, and the import stores it, so every key keeps its age. Lines with different job times are shifted to the greatest.
 An export of 0.3.0 has none, and cannot be told from a migration's lines. Such lines continue at their latest `updated_at`, which the job time had surely reached.
-The export also omits keys that had expired and were not swept yet, which an import with a longer TTL would have revived. [The options](../export-metadata.md) are in the journal.
+The export also omits keys that had expired and were not swept yet, which an import with a longer TTL would have revived. The first version also omitted held keys, whose TTL does not run on the stage's time; an independent tester (a model) found that. [The options](../export-metadata.md) are in the journal.
 
 **Cost.** 25 bytes for each key's line. `savepoint import` of 0.3.0 refuses the new field. In lines without `job_time`, the time between the latest `updated_at` and the restore no longer counts for the TTL.
 
-**Test.** `ExportRoundTripTest.continuesTheJobTimeSoThatNoKeyAges`, and the three tests after it. On real processes: `import_expires_live_keys.py`.
+**Test.** `ExportRoundTripTest.continuesTheJobTimeSoThatNoKeyAges`, and the three tests after it, and `StateMigrationTest.exportOmitsAnExpiredKeyUnlessItIsHeld`. On real processes: `import_expires_live_keys.py`.

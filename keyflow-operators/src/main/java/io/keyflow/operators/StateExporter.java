@@ -26,9 +26,11 @@ import io.keyflow.state.table.HeldIndex;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -87,11 +89,16 @@ public final class StateExporter {
         clocks
             .map(times -> times.expiryBounds().applyAsLong(keyGroup.getKeyGroup()))
             .orElse(Long.MIN_VALUE);
+    // A held key's TTL does not run on the stage's time.
+    Set<String> heldKeys = new HashSet<>();
+    stores.visitHeldEntries(keyGroup, held -> heldKeys.add(held.key()));
     stores.visitContents(
         keyGroup,
         segmentReader,
         key -> {
-          if (expiryBound == Long.MIN_VALUE || key.timestamp() > expiryBound) {
+          if (expiryBound == Long.MIN_VALUE
+              || key.timestamp() > expiryBound
+              || heldKeys.contains(key.key())) {
             consumer.accept(renderKey(key));
           }
         },

@@ -34,6 +34,32 @@ class StateMigrationTest {
     assertRestoredChain(Extended.class, "\"removed\":1,");
   }
 
+  @Test
+  void exportOmitsAnExpiredKeyUnlessItIsHeld() {
+    var value = new ValueStateDescriptor<>("value", Codecs.STRING);
+    KeyedFunction<String, String> function =
+        (event, key) -> {
+          if (event.equals("bad")) {
+            throw new IllegalStateException("the event is bad");
+          }
+          key.get(value).set(event);
+        };
+    var lines = new ArrayList<String>();
+    try (var test =
+        new TestOperator(function, stage -> stage.withState(value).withView("value", value))) {
+      var clocks = new StateExporter.Clocks(100, _ -> 50);
+      var exporter = new StateExporter(StageSchema.of(test.stage), 5, Optional.of(clocks));
+      test.sendEvents("held", 10, "kept", "bad");
+      test.sendEvents("expired", 10, "omitted");
+      try (DetachedKeyGroup copy = exporter.createDetachedKeyGroup(0)) {
+        test.copyCheckpoint(1, copy);
+        exporter.exportKeyGroup(copy, _ -> new byte[0], line -> lines.add(new String(line, UTF_8)));
+      }
+    }
+
+    assertThat(String.join("\n", lines)).contains("kept").doesNotContain("omitted");
+  }
+
   private static void assertRestoredChain(Class<?> newType, String expectedFieldPrefix) {
     var oldValue = new ValueStateDescriptor<>("value", Codecs.of(Before.class));
     var oldList = new ListStateDescriptor<>("list", Codecs.of(Before.class), 2);
