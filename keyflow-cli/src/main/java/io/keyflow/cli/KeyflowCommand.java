@@ -70,11 +70,22 @@ import picocli.CommandLine.ScopeType;
       CommandLine.HelpCommand.class
     })
 public final class KeyflowCommand {
+  /** What the JVM substitutes for bytes that it cannot decode. */
+  private static final char REPLACEMENT_CHARACTER = 0xFFFD;
+
   private KeyflowCommand() {}
 
   public static void main(String[] arguments) {
     EscapingLogProvider.installProvider();
     AddressCache.limitCacheDuration();
+    for (String argument : arguments) {
+      if (argument.indexOf(REPLACEMENT_CHARACTER) >= 0) {
+        System.err.printf(
+            "Error: An argument is not valid in the locale's encoding %s, or has the character U+FFFD. Set LC_ALL to an installed locale with the arguments' encoding, such as C.UTF-8.%n",
+            System.getProperty("native.encoding"));
+        System.exit(ExitCode.USAGE);
+      }
+    }
     int exitCode = createCommandLine().execute(arguments);
     if (exitCode == ExitCode.OK && System.out.checkError()) {
       System.err.println(
