@@ -156,6 +156,33 @@ final class ConverterCompiler {
             });
   }
 
+  /**
+   * Throws if a set loses a field of its elements, because its codec refuses equal ones. The change
+   * must be convertible, and {@code stored} must have the names of {@code current}.
+   */
+  static void checkSetElements(String path, Schema stored, Schema current) {
+    if (current.kind() == Kind.OPTIONAL && stored.kind() != Kind.OPTIONAL) {
+      checkSetElements(path, stored, current.children().getFirst());
+      return;
+    }
+    if (current.isSet() && RenamedFields.hasRemovedField(stored, current)) {
+      throw new IncompatibleSchemaException(
+          path,
+          "the set's element type %s became %s, which can make elements equal and their value unreadable. Keep the field, or declare a List."
+              .formatted(stored.children().getFirst(), current.children().getFirst()));
+    }
+    for (int index = 0; index < stored.children().size(); index++) {
+      boolean isNamed = !stored.names().isEmpty();
+      int currentIndex = isNamed ? current.names().indexOf(stored.names().get(index)) : index;
+      if (currentIndex >= 0) {
+        checkSetElements(
+            isNamed ? path + "." + stored.names().get(index) : path,
+            stored.children().get(index),
+            current.children().get(currentIndex));
+      }
+    }
+  }
+
   private ConversionPlan compileContainer(String path, Schema stored, Schema current) {
     return new Container(
         IntStream.range(0, stored.children().size())

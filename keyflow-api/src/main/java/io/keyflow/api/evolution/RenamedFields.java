@@ -59,6 +59,45 @@ final class RenamedFields {
     return storedName;
   }
 
+  /**
+   * Throws unless each field of {@code current} gets the stored field that it names as its former
+   * one. Stored conversions depend on the choices of {@link #applyRenames}, so those cannot change.
+   */
+  static void checkRenamesApplied(String path, Schema stored, Schema current) {
+    if (current.kind() == Schema.Kind.OPTIONAL && stored.kind() != Schema.Kind.OPTIONAL) {
+      checkRenamesApplied(path, stored, current.children().getFirst());
+      return;
+    }
+    if (stored.kind() != current.kind()) {
+      return;
+    }
+    List<String> newNames = applyRenames(stored, current).names();
+    for (int index = 0; index < current.children().size(); index++) {
+      Schema field = current.children().get(index);
+      if (current.names().isEmpty()) {
+        checkRenamesApplied(path, stored.children().get(index), field);
+        continue;
+      }
+      String name = current.names().get(index);
+      for (String formerName : field.formerNames()) {
+        int formerIndex = stored.names().indexOf(formerName);
+        if (formerIndex >= 0 && !newNames.get(formerIndex).equals(name)) {
+          throw new IncompatibleSchemaException(
+              path + "." + name,
+              newNames.contains(name)
+                  ? "@RenamedFrom(\"%s\") is ambiguous, because the stored field '%s' also has values for it. Remove that field in one upgrade, and rename in the next."
+                      .formatted(formerName, stored.names().get(newNames.indexOf(name)))
+                  : "@RenamedFrom(\"%s\") is ambiguous, because field '%s' has an earlier name of that field. Rename in one upgrade, and add that field in the next."
+                      .formatted(formerName, newNames.get(formerIndex)));
+        }
+      }
+      int storedIndex = newNames.indexOf(name);
+      if (storedIndex >= 0 && storedIndex < stored.children().size()) {
+        checkRenamesApplied(path + "." + name, stored.children().get(storedIndex), field);
+      }
+    }
+  }
+
   /** Returns whether fields are added, each optional and of another kind than all removed ones. */
   static boolean addsOnlyUnrelatedOptionalFields(Schema stored, Schema current) {
     List<Schema.Kind> removedKinds =
@@ -96,6 +135,10 @@ final class RenamedFields {
               .formatted(
                   formatFields(removedFields), formatFields(addedFields), removedNames.getLast()));
     }
+  }
+
+  static boolean hasRemovedField(Schema stored, Schema current) {
+    return !listMissingFields(List.of(), stored, current).isEmpty();
   }
 
   private static String formatFields(List<Field> fields) {

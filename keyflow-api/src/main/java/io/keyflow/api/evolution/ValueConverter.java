@@ -23,13 +23,16 @@ public interface ValueConverter {
    * @throws IncompatibleSchemaException if there is none
    */
   static ValueConverter create(String path, Schema stored, Schema current) {
+    RenamedFields.checkRenamesApplied(path, stored, current);
     Schema renamed = RenamedFields.applyRenames(stored, current);
     if (renamed.equals(current)) {
       ConverterCompiler.checkConverterNames(path, renamed, current);
       return (input, output) -> output.writeBytes(input.readBytes(input.getRemaining()));
     }
     RenamedFields.checkNotRenamed(path, renamed, current);
-    return ConverterCompiler.FOR_STATE.compile(path, renamed, current);
+    ValueConverter converter = ConverterCompiler.FOR_STATE.compile(path, renamed, current);
+    ConverterCompiler.checkSetElements(path, renamed, current);
+    return converter;
   }
 
   /**
@@ -38,6 +41,7 @@ public interface ValueConverter {
    * {@link IncompatibleSchemaException} for an event that lacks a required field.
    */
   static ValueConverter createForEvent(String path, Schema stored, Schema current) {
+    RenamedFields.checkRenamesApplied(path, stored, current);
     Schema renamed = RenamedFields.applyRenames(stored, current);
     if (renamed.equals(current)) {
       return create(path, stored, current);

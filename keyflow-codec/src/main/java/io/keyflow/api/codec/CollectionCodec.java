@@ -2,6 +2,7 @@ package io.keyflow.api.codec;
 
 import java.util.Base64;
 import java.util.Collection;
+import java.util.List;
 import java.util.Set;
 import java.util.function.Supplier;
 
@@ -67,7 +68,13 @@ record CollectionCodec<T, C extends Collection<T>>(
 
   @Override
   public Schema getSchema() {
-    return Schema.of(Schema.Kind.LIST, elementCodec.getSchema());
+    return new Schema(
+        Schema.Kind.LIST,
+        List.of(),
+        List.of(elementCodec.getSchema()),
+        "",
+        List.of(),
+        factory.get() instanceof Set);
   }
 
   /** Stored bytes can have duplicates too, after a list has become a set in a job's upgrade. */

@@ -49,7 +49,13 @@ record ConvertingCodec<T, S>(
     Schema scalar = scalarCodec.getSchema();
     return converterName.isEmpty()
         ? new Schema(scalar.kind(), List.of(typeName), List.of())
-        : new Schema(scalar.kind(), scalar.names(), scalar.children(), converterName);
+        : new Schema(
+            scalar.kind(),
+            scalar.names(),
+            scalar.children(),
+            converterName,
+            List.of(),
+            scalar.isSet());
   }
 
   /** Returns whether {@code S} is {@link Omittable}. */

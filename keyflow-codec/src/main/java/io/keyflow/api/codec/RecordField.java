@@ -25,7 +25,8 @@ record RecordField(RecordComponent component, Codec<Object> codec) {
             schema.names(),
             schema.children(),
             schema.converterName(),
-            List.of(renamed.value()));
+            List.of(renamed.value()),
+            schema.isSet());
   }
 
   /** Throws unless each present or former name identifies one of a record's {@code fields}. */

@@ -17,13 +17,16 @@ import org.jspecify.annotations.Nullable;
  *     form, or empty. It does not count for equality
  * @param formerNames the names in {@link RenamedFrom} of the field that has this type. They do not
  *     count for equality
+ * @param isSet whether the elements of a list must be distinct. It does not count for equality, and
+ *     a stored schema lacks it
  */
 public record Schema(
     Kind kind,
     List<String> names,
     List<Schema> children,
     String converterName,
-    List<String> formerNames) {
+    List<String> formerNames,
+    boolean isSet) {
   /** Type constructors. Checkpoints store these names. */
   public enum Kind {
     BOOLEAN,
@@ -50,6 +53,16 @@ public record Schema(
     names = List.copyOf(names);
     children = List.copyOf(children);
     formerNames = List.copyOf(formerNames);
+  }
+
+  /** Creates the schema of a type that is not a set. */
+  public Schema(
+      Kind kind,
+      List<String> names,
+      List<Schema> children,
+      String converterName,
+      List<String> formerNames) {
+    this(kind, names, children, converterName, formerNames, false);
   }
 
   /** Creates the schema of a type that is not that of a renamed field. */
