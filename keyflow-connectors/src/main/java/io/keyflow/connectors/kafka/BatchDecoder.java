@@ -123,6 +123,10 @@ final class BatchDecoder implements RecordAttributes {
     return offset;
   }
 
+  long getTimestamp() {
+    return timestamp;
+  }
+
   /** Returns the decompressed size of the current record. */
   int getRecordBytes() {
     return recordBytes;

@@ -45,6 +45,7 @@ final class KafkaPositionVerifier implements PositionVerifier {
   private final String topicName;
   private final ConsumerConfig config;
   private final RecordSampler sampler = new RecordSampler();
+  private final TimestampScanner timestamps = new TimestampScanner();
   private @Nullable PartitionInspector openInspector;
   private @Nullable Boolean mayHaveCompactPolicy;
 
@@ -86,7 +87,8 @@ final class KafkaPositionVerifier implements PositionVerifier {
     return inspectPartition(
         ResumePosition.of(discovered),
         inspector ->
-            OptionalLong.of(inspector.fetchOffsetAt(findLeader(inspector, discovered), time)));
+            OptionalLong.of(
+                timestamps.findOffsetAt(inspector, findLeader(inspector, discovered), time)));
   }
 
   private Leader findLeader(PartitionInspector inspector, SplitPosition split) throws IOException {

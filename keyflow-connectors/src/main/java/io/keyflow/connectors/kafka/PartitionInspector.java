@@ -3,7 +3,6 @@ package io.keyflow.connectors.kafka;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import java.nio.ByteBuffer;
-import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -128,13 +127,12 @@ final class PartitionInspector implements AutoCloseable {
     return listOffset(leader, ListOffsetsRequest.LATEST_TIMESTAMP);
   }
 
-  /** Returns the first offset whose timestamp is at least {@code time}, or the high watermark. */
-  long fetchOffsetAt(Leader leader, Instant time) {
-    // In the other order, a record that arrives between the requests would be skipped.
-    long highWatermark = fetchHighWatermark(leader);
-    // Kafka gives negative timestamps other meanings.
-    long offset = listOffset(leader, time.isBefore(Instant.EPOCH) ? 0 : time.toEpochMilli());
-    return offset < 0 ? highWatermark : offset;
+  /**
+   * Returns the first offset whose timestamp is at least {@code timeMillis}, or -1. It can be that
+   * of a transaction's marker or of an aborted record.
+   */
+  long fetchIndexedOffset(Leader leader, long timeMillis) {
+    return listOffset(leader, timeMillis);
   }
 
   /**
@@ -215,6 +213,21 @@ final class PartitionInspector implements AutoCloseable {
   /** The batches include uncommitted ones. */
   <T> T inspectBatches(
       Leader leader, long offset, int maxBytes, Function<List<FetchedBatch>, T> inspection) {
+    return inspectFetch(
+        leader,
+        offset,
+        maxBytes,
+        IsolationLevel.READ_UNCOMMITTED,
+        data -> inspection.apply(FetchedBatch.listBatches(data)));
+  }
+
+  /** The response's records are valid only during {@code inspection}. */
+  <T> T inspectFetch(
+      Leader leader,
+      long offset,
+      int maxBytes,
+      IsolationLevel isolation,
+      Function<FetchResponseData.PartitionData, T> inspection) {
     var fetch =
         new FetchRequest.PartitionData(
             leader.topicId(),
@@ -225,10 +238,11 @@ final class PartitionInspector implements AutoCloseable {
     return sendRequest(
         leader,
         FetchRequest.Builder.forConsumer(
-            TopicFetcher.getMaxFetchVersion(leader.topicId()),
-            /* maxWait= */ 0,
-            /* minBytes= */ 0,
-            Map.of(leader.partition(), fetch)),
+                TopicFetcher.getMaxFetchVersion(leader.topicId()),
+                /* maxWait= */ 0,
+                /* minBytes= */ 0,
+                Map.of(leader.partition(), fetch))
+            .isolationLevel(isolation),
         response -> {
           var body = (FetchResponse) response;
           body.error().maybeThrow();
@@ -239,7 +253,7 @@ final class PartitionInspector implements AutoCloseable {
           FetchResponseData.PartitionData data =
               body.data().responses().getFirst().partitions().getFirst();
           Errors.forCode(data.errorCode()).maybeThrow();
-          return inspection.apply(FetchedBatch.listBatches(data));
+          return inspection.apply(data);
         });
   }
 

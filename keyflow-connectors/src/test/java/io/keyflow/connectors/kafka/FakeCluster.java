@@ -185,7 +185,9 @@ final class FakeCluster implements AutoCloseable {
                     ? partition.getStartOffset()
                     : target.timestamp() == ListOffsetsRequest.EARLIEST_LOCAL_TIMESTAMP
                         ? partition.getLocalStartOffset()
-                        : partition.getEndOffset());
+                        : target.timestamp() >= 0
+                            ? partition.findOffsetAt(target.timestamp())
+                            : partition.getEndOffset());
     return new ListOffsetsResponseData()
         .setTopics(
             List.of(

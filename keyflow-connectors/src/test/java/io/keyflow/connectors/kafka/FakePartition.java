@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -94,6 +95,53 @@ final class FakePartition {
               new EndTransactionMarker(ControlRecordType.ABORT, 0)));
       endOffset++;
     }
+  }
+
+  /** Appends one batch with a record for each of {@code timestamps}, and its marker. */
+  synchronized void appendTransaction(
+      ControlRecordType outcome, long markerMillis, long... timestamps) {
+    long producerId = 100 + endOffset;
+    if (outcome == ControlRecordType.ABORT) {
+      abortedTransactions.add(
+          new FetchResponseData.AbortedTransaction()
+              .setProducerId(producerId)
+              .setFirstOffset(endOffset));
+    }
+    MemoryRecords batch =
+        MemoryRecords.withTransactionalRecords(
+            endOffset,
+            Compression.NONE,
+            producerId,
+            (short) 0,
+            0,
+            getLeaderEpoch(),
+            Arrays.stream(timestamps)
+                .mapToObj(timestamp -> new SimpleRecord(timestamp, new byte[1]))
+                .toArray(SimpleRecord[]::new));
+    endOffset += timestamps.length;
+    batchesByOffset.put(endOffset - 1, batch);
+    batchesByOffset.put(
+        endOffset,
+        MemoryRecords.withEndTransactionMarker(
+            endOffset,
+            markerMillis,
+            getLeaderEpoch(),
+            producerId,
+            (short) 0,
+            new EndTransactionMarker(outcome, 0)));
+    endOffset++;
+  }
+
+  /** Like a broker, it also matches markers and aborted records. Returns -1 without a match. */
+  synchronized long findOffsetAt(long timeMillis) {
+    for (MemoryRecords batch : batchesByOffset.values()) {
+      for (var record : batch.records()) {
+        if (record.timestamp() >= timeMillis) {
+          return record.offset();
+        }
+      }
+    }
+    return -1;
   }
 
   /** Starts {@code epoch} on a leader whose log ends at {@code newEndOffset}. -1 is no leader. */
