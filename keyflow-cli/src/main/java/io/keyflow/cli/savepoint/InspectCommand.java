@@ -15,6 +15,7 @@ import io.keyflow.cli.Progress;
 import io.keyflow.cli.SetOption;
 import io.keyflow.cli.TerminalText;
 import io.keyflow.connectors.Connectors;
+import io.keyflow.coordinator.config.DeployedSettings;
 import io.keyflow.coordinator.restore.SplitOffset;
 import io.keyflow.protocol.manifest.Manifest;
 import io.keyflow.runtime.Failures;
@@ -197,7 +198,7 @@ public final class InspectCommand implements Runnable {
         Job:       %s (fingerprint %s)
         State:     %d bytes, stored as %d bytes in %d objects
         Cold keys: %d bytes in %d segments
-
+        %s
         %s"""
         .formatted(
             manifest.getCheckpointId(),
@@ -211,6 +212,21 @@ public final class InspectCommand implements Runnable {
             manifest.getObjectsCount(),
             SegmentSets.sumSizeBytes(manifest.getSegments()),
             manifest.getSegments().getNoncesCount(),
+            describeDeployedSettings(manifest),
             TerminalText.formatTable(rows).stripTrailing());
+  }
+
+  /** A new cluster needs them in its configuration. */
+  private static String describeDeployedSettings(Manifest manifest) {
+    var text = new StringBuilder();
+    if (manifest.getJob().hasCode()) {
+      DeployedSettings.listSettings(manifest.getJob().getCode())
+          .forEach(
+              (key, value) ->
+                  text.append("Deployed:  ")
+                      .append(SafeText.escapeLine(SafeText.maskSecrets(key + "=" + value)))
+                      .append('\n'));
+    }
+    return text.toString();
   }
 }

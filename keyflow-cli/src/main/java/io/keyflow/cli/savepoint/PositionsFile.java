@@ -127,7 +127,8 @@ final class PositionsFile {
 
   /** A restore finds the rest of any other position from its offset, or needs none of it. */
   private static boolean needsDetails(SplitPosition split) {
-    return split.hasEndOffset()
+    return split.hasStartOffset()
+        || split.hasEndOffset()
         || split.getHeldRecordsCount() > 0
         || split.hasEventTimeMillis()
         || split.hasPendingEventTimeMillis();

@@ -2,6 +2,7 @@ package io.keyflow.connectors.file;
 
 import static java.util.Objects.requireNonNullElse;
 
+import io.keyflow.api.connector.MissingInputException;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
@@ -55,7 +56,10 @@ record FileListing(Map<String, ListedFile> filesBySplit, List<String> omissions)
           omissions.add(file.describePartialLine(file.findReadableEnd()));
         }
       } catch (NoSuchFileException e) {
-        throw new IOException("The JSON Lines source " + path + " does not exist", e);
+        String message = "The JSON Lines source " + path + " does not exist";
+        throw path.equals(sourcePath)
+            ? new MissingInputException(message, e)
+            : new IOException(message, e);
       }
     }
     return new FileListing(filesBySplit, omissions);

@@ -2,6 +2,7 @@ package io.keyflow.connectors.kafka;
 
 import static java.util.stream.Collectors.toMap;
 
+import io.keyflow.api.connector.MissingInputException;
 import io.keyflow.api.connector.SplitEnumerator;
 import io.keyflow.api.connector.SplitPosition;
 import java.io.IOException;
@@ -14,6 +15,7 @@ import org.apache.kafka.clients.admin.TopicDescription;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.TopicPartitionInfo;
+import org.apache.kafka.common.errors.UnknownTopicOrPartitionException;
 
 /** Lists a topic's partitions, and commits checkpointed offsets to a group without members. */
 final class KafkaSplitEnumerator implements SplitEnumerator {
@@ -29,7 +31,7 @@ final class KafkaSplitEnumerator implements SplitEnumerator {
 
   @Override
   public List<SplitPosition> discoverSplits() throws IOException {
-    TopicDescription description = topic.describeTopic();
+    TopicDescription description = describeTopic();
     Function<TopicPartitionInfo, TopicPartition> toPartition =
         info -> new TopicPartition(description.name(), info.partition());
     List<TopicPartition> onlinePartitions =
@@ -48,6 +50,19 @@ final class KafkaSplitEnumerator implements SplitEnumerator {
             splitId ->
                 new SplitPosition(splitId, topicId, startOffsetsBySplit.getOrDefault(splitId, 0L)))
         .toList();
+  }
+
+  private TopicDescription describeTopic() throws IOException {
+    try {
+      return topic.describeTopic();
+    } catch (IOException e) {
+      for (Throwable cause = e; cause != null; cause = cause.getCause()) {
+        if (cause instanceof UnknownTopicOrPartitionException) {
+          throw new MissingInputException(String.valueOf(e.getMessage()), e);
+        }
+      }
+      throw e;
+    }
   }
 
   @Override

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNullElse;
 
 import io.keyflow.api.graph.JobGraph;
 import io.keyflow.coordinator.config.ConnectorUris;
+import io.keyflow.coordinator.config.DeployedSettings;
 import io.keyflow.protocol.manifest.JobCode;
 import io.keyflow.runtime.config.ConfigException;
 import java.util.Collection;
@@ -96,10 +97,12 @@ public record DeploymentRequest(
 
   /** Returns {@code code} with a URI for each connector that {@code graph} does not supply. */
   JobCode bindConnectors(JobCode code, JobGraph graph, JobCode running) {
-    return code.toBuilder()
-        .putAllSourceUris(ConnectorUris.bindSources(graph, sources, running.getSourceUrisMap()))
-        .putAllSinkUris(ConnectorUris.bindSinks(graph, sinks, running.getSinkUrisMap()))
-        .build();
+    JobCode bound =
+        code.toBuilder()
+            .putAllSourceUris(ConnectorUris.bindSources(graph, sources, running.getSourceUrisMap()))
+            .putAllSinkUris(ConnectorUris.bindSinks(graph, sinks, running.getSinkUrisMap()))
+            .build();
+    return DeployedSettings.addFormerSettings(bound, running);
   }
 
   private static Map<String, String> copyMap(String field, @Nullable Map<String, String> values) {

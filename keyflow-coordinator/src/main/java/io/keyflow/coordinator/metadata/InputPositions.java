@@ -28,7 +28,8 @@ public final class InputPositions {
     Map<String, StageWatermark> watermarks = new TreeMap<>();
     ResubmissionPosition resubmission = previous.getResubmission();
     for (InputPosition part : parts) {
-      positions.putAll(MetadataQueries.indexBySplit(part));
+      part.getSplitsList()
+          .forEach(split -> positions.merge(split.getId(), split, InputPositions::keepStartOffset));
       if (part.hasResubmission()) {
         resubmission = part.getResubmission();
       }
@@ -41,6 +42,12 @@ public final class InputPositions {
         .addAllWatermarks(watermarks.values())
         .setResubmission(resubmission)
         .build();
+  }
+
+  private static SplitPosition keepStartOffset(SplitPosition earlier, SplitPosition later) {
+    return earlier.hasStartOffset() && isSameSplit(earlier, later)
+        ? later.toBuilder().setStartOffset(earlier.getStartOffset()).build()
+        : later;
   }
 
   /** Describes how the acknowledged splits differ from the assigned ones, if they do. */

@@ -213,8 +213,13 @@ final class InputMigration {
       long firstOffset = firstOffsets.getOrDefault(split.getId(), split.getNextOffset());
       SplitPosition read = previousById.get(split.getId());
       boolean wasRead = read != null && read.getIdentity().equals(split.getIdentity());
+      SplitPosition.Builder start = split.toBuilder();
+      if (read != null && wasRead && read.hasStartOffset()) {
+        firstOffset = read.getStartOffset();
+        start.setStartOffset(firstOffset);
+      }
       if (firstOffset < split.getNextOffset() && (wasRead || !unaffected.contains(split))) {
-        incomplete.add(split.toBuilder().setNextOffset(firstOffset).build());
+        incomplete.add(start.setNextOffset(firstOffset).build());
       }
     }
     return incomplete;

@@ -43,11 +43,12 @@ final class InputPlanner {
 
   /** Returns where the state of {@code manifest} continues, whether or not that loses input. */
   InputPlan planInput(Manifest manifest) throws IOException {
+    plan.checkDeployedSettings(manifest, job); // They include the sources' URIs.
     InputPlan input =
         callSources(() -> addTruncations(plan.addEarlierDrops(replacePositions(manifest))));
     // RestorePlan.checkInput refuses changed input, whose ends cannot be read.
     return input.repair().changedInput().isEmpty()
-        ? callSources(() -> RestoredBounds.completePositions(input, job))
+        ? callSources(() -> RestoredBounds.completePositions(input, job, plan))
         : input;
   }
 
@@ -60,7 +61,7 @@ final class InputPlanner {
             starts,
             callSources(
                 () -> ReplacedPositions.listDroppedIds(plan.previous(), List.of(), sources)));
-    return callSources(() -> RestoredBounds.completePositions(input, job));
+    return callSources(() -> RestoredBounds.completePositions(input, job, plan));
   }
 
   private InputPlan replacePositions(Manifest manifest) throws IOException {

@@ -80,7 +80,7 @@ record InputRepair(
       String fingerprint) {
     var moved = position.toBuilder();
     if (!identity.equals(position.getIdentity())) {
-      moved.clearEndOffset(); // It is an offset of other data.
+      moved.clearStartOffset().clearEndOffset(); // They are offsets of other data.
     }
     return moved
         .setIdentity(identity)

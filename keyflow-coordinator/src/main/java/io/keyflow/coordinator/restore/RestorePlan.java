@@ -1,6 +1,9 @@
 package io.keyflow.coordinator.restore;
 
 import io.keyflow.coordinator.checkpoint.CounterFloors;
+import io.keyflow.coordinator.config.DeployedSettings;
+import io.keyflow.coordinator.config.JobDeployment;
+import io.keyflow.coordinator.metadata.MetadataQueries;
 import io.keyflow.coordinator.status.WaitReason;
 import io.keyflow.protocol.manifest.InputPosition;
 import io.keyflow.protocol.manifest.Manifest;
@@ -9,6 +12,7 @@ import io.keyflow.protocol.manifest.SplitPosition;
 import io.keyflow.protocol.metadata.ClusterMetadata;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
@@ -184,6 +188,26 @@ record RestorePlan(
                         .formatted(droppedSplits.lastCheckpointId(), restoredId))));
   }
 
+  /**
+   * Throws if {@code job} would silently take back what a deployment of another cluster had set.
+   */
+  void checkDeployedSettings(Manifest restored, JobDeployment job) throws RestoreException {
+    if (getOrigin() != Origin.SAVEPOINT
+        || request.configuredJob()
+        || job.isDeployed()
+        || !restored.getJob().hasCode()
+        || restored.getClusterId().equals(findLostCluster().orElse(metadata.getClusterId()))) {
+      return;
+    }
+    List<String> keys = DeployedSettings.listRevertedKeys(restored.getJob().getCode(), job.code());
+    if (!keys.isEmpty()) {
+      throw new RestoreException(
+          WaitReason.Code.JOB_INCOMPATIBLE,
+          "The savepoint's job was deployed with other values for %s. `keyflow inspect` prints them: set them on all nodes, or accept the configured ones with %s."
+              .formatted(String.join(", ", keys), request.formatCommand("--configured-job")));
+    }
+  }
+
   /** Returns whether {@link #checkInput} refuses {@code input} for lack of a confirmation. */
   boolean hasUnconfirmedLoss(InputPlan input) {
     return !input.repair().skippedInput().isEmpty() && !request.skipMissingInput();
@@ -236,8 +260,16 @@ record RestorePlan(
   List<String> listRereadInput(List<SplitPosition> discovered, InputPosition restored) {
     Set<SplitId> splitIds =
         discovered.stream().map(SplitPosition::getId).collect(Collectors.toSet());
+    Map<SplitId, SplitPosition> restoredById = MetadataQueries.indexBySplit(restored);
+    // The job may have advanced the restored positions already.
+    InputPosition.Builder starts = InputPosition.newBuilder();
+    for (SplitPosition split : discovered) {
+      long startOffset = restoredById.getOrDefault(split.getId(), split).getStartOffset();
+      starts.addSplits(
+          split.toBuilder().setNextOffset(Math.max(split.getNextOffset(), startOffset)));
+    }
     return RereadInput.listRanges(
         InputPlanner.selectSplits(previous, split -> splitIds.contains(split.getId())),
-        request.empty() ? InputPosition.newBuilder().addAllSplits(discovered).build() : restored);
+        request.empty() ? starts.build() : restored);
   }
 }

@@ -4,6 +4,8 @@ import static java.util.Objects.requireNonNull;
 
 import io.keyflow.api.connector.Source;
 import io.keyflow.api.connector.SplitEnumerator;
+import io.keyflow.api.connector.StartingOffsets;
+import io.keyflow.api.graph.SourceNode;
 import io.keyflow.coordinator.config.JobDeployment;
 import io.keyflow.coordinator.metadata.MetadataQueries;
 import io.keyflow.protocol.manifest.InputPosition;
@@ -36,6 +38,8 @@ public final class SourceEnumerator {
   private @Nullable SplitEnumerator enumerator;
   private List<SplitPosition> reportedPositions = List.of();
   private boolean isClosed;
+  private boolean wasInputMissing;
+  private boolean isMarkerWritten;
 
   SourceEnumerator(String sourceName, Map<String, Source> sources) {
     this.sourceName = sourceName;
@@ -104,19 +108,50 @@ public final class SourceEnumerator {
    */
   synchronized Optional<StartPositions> resolveStartPositions(
       JobDeployment job, ClusterMetadata metadata, ComparedSplits compared) throws IOException {
-    boolean isNew =
-        metadata.getCheckpointsCount() == 0
-            || !metadata.getJob().getSourcesList().contains(sourceName);
     SplitEnumerator open = enumerator;
     if (open == null) {
       throw new IOException("The enumerator of source %s is closed".formatted(sourceName));
     }
-    return job.findSourceNode(sourceName)
-        .filter(node -> isNew && StartPositions.isNeeded(node))
-        .map(
-            node ->
-                StartPositions.resolvePositions(
-                    node, requireNonNull(sources.get(sourceName)), open, compared));
+    Optional<SourceNode<?>> node = findNewNode(job, metadata).filter(StartPositions::isNeeded);
+    if (node.isEmpty()) {
+      return Optional.empty();
+    }
+    return Optional.of(
+        StartPositions.resolvePositions(
+            node.get(),
+            wasInputMissing
+                ? StartingOffsets.earliest()
+                : AwaitedInput.selectStart(job, metadata.getClusterId(), node.get()),
+            requireNonNull(sources.get(sourceName)),
+            open,
+            compared));
+  }
+
+  /** Records that {@code job} waits for input of this source that does not exist yet. */
+  synchronized void recordMissingInput(JobDeployment job, ClusterMetadata metadata) {
+    if (isMarkerWritten
+        || findNewNode(job, metadata)
+            .filter(node -> node.startingOffsets() instanceof StartingOffsets.Latest)
+            .isEmpty()) {
+      return;
+    }
+    wasInputMissing = true;
+    if (metadata.getClusterId().isEmpty()) {
+      return; // A later discovery writes the marker.
+    }
+    try {
+      AwaitedInput.writeMarker(job, metadata.getClusterId(), sourceName);
+      isMarkerWritten = true;
+    } catch (IOException e) {
+      LOG.warn("Cannot record that source {} has no input yet: {}", sourceName, e.toString());
+    }
+  }
+
+  private Optional<SourceNode<?>> findNewNode(JobDeployment job, ClusterMetadata metadata) {
+    boolean isNew =
+        metadata.getCheckpointsCount() == 0
+            || !metadata.getJob().getSourcesList().contains(sourceName);
+    return job.findSourceNode(sourceName).filter(_ -> isNew);
   }
 
   synchronized Map<SplitId, Long> getFirstOffsets(List<SplitPosition> splits) {

@@ -2,6 +2,7 @@ package io.keyflow.coordinator.source;
 
 import static java.util.Objects.requireNonNull;
 
+import io.keyflow.api.connector.MissingInputException;
 import io.keyflow.api.connector.Source;
 import io.keyflow.api.graph.SourceNode;
 import io.keyflow.coordinator.checkpoint.CheckpointController;
@@ -331,9 +332,15 @@ public final class SplitDiscovery implements LeaderComponent {
                         || position.getId().getSource().equals(sourceName)
                         || !sources.containsKey(position.getId().getSource()))
             .toList();
-    ComparedSplits compared =
-        enumerator.synchronizeSplits(
-            metadata.getClusterId(), metadata.getInput(), positions, isStoreOwner);
+    ComparedSplits compared;
+    try {
+      compared =
+          enumerator.synchronizeSplits(
+              metadata.getClusterId(), metadata.getInput(), positions, isStoreOwner);
+    } catch (MissingInputException e) {
+      enumerator.recordMissingInput(job, metadata);
+      throw e;
+    }
     List<SplitPosition> splits = compared.getDiscoveredSplits();
     List<String> omissions = new ArrayList<>(compared.describeMissingSplit().stream().toList());
     omissions.addAll(compared.describeWaitingSplits());

@@ -8,6 +8,7 @@ import io.keyflow.api.connector.SplitEnumerator;
 import io.keyflow.api.connector.SplitUnavailableException;
 import io.keyflow.api.connector.StartingOffsets;
 import io.keyflow.api.graph.SourceNode;
+import io.keyflow.protocol.manifest.SplitId;
 import io.keyflow.protocol.manifest.SplitPosition;
 import io.keyflow.runtime.Failures;
 import java.io.IOException;
@@ -30,13 +31,27 @@ public record StartPositions(List<SplitPosition> positions, Optional<String> fai
     return node.isBounded() || !(node.startingOffsets() instanceof StartingOffsets.Earliest);
   }
 
-  /** Resolves the splits of {@code compared}, the latest listing of {@code enumerator}. Blocks. */
+  /**
+   * Resolves the splits of {@code compared}, the latest listing of {@code enumerator}. Blocks.
+   *
+   * @param start see {@link AwaitedInput#selectStart}
+   */
   public static StartPositions resolvePositions(
-      SourceNode<?> node, Source source, SplitEnumerator enumerator, ComparedSplits compared) {
+      SourceNode<?> node,
+      StartingOffsets start,
+      Source source,
+      SplitEnumerator enumerator,
+      ComparedSplits compared) {
     try {
       checkCompleteness(enumerator, compared);
       List<SplitPosition> splits = compared.listReadableSplits();
-      List<SplitPosition> starts = moveToStart(node.startingOffsets(), source, enumerator, splits);
+      List<SplitPosition> starts = moveToStart(start, source, enumerator, splits);
+      if (!(node.startingOffsets() instanceof StartingOffsets.Earliest)) {
+        starts =
+            starts.stream()
+                .map(split -> split.toBuilder().setStartOffset(split.getNextOffset()).build())
+                .toList();
+      }
       return new StartPositions(
           node.isBounded() ? addEndOffsets(source, starts) : starts, Optional.empty());
     } catch (IOException e) {
@@ -68,6 +83,54 @@ public record StartPositions(List<SplitPosition> positions, Optional<String> fai
       bounded.add(split.toBuilder().setEndOffset(endOffsets[bounded.size()]).build());
     }
     return bounded;
+  }
+
+  /**
+   * Returns those of the {@code listed} splits that have a start offset in {@code read}, at that
+   * offset or else at their earliest one. Blocks.
+   */
+  public static List<SplitPosition> repeatStarts(
+      Source source, List<SplitPosition> listed, List<SplitPosition> read) throws IOException {
+    Map<SplitId, SplitPosition> readById = new HashMap<>();
+    read.forEach(split -> readById.put(split.getId(), split));
+    List<SplitPosition> starts = new ArrayList<>();
+    try (PositionVerifier verifier =
+        OffsetRangeVerifier.openVerifier(
+            source, listed.stream().map(SourceEnumerator::toConnectorPosition).toList())) {
+      for (SplitPosition split : listed) {
+        SplitPosition earlier = readById.get(split.getId());
+        if (earlier == null
+            || !earlier.hasStartOffset()
+            || !earlier.getIdentity().equals(split.getIdentity())) {
+          continue;
+        }
+        long offset = Math.max(earlier.getStartOffset(), split.getNextOffset());
+        try {
+          starts.add(
+              moveSplit(split, offset, verifier).toBuilder()
+                  .setStartOffset(earlier.getStartOffset())
+                  .build());
+        } catch (SplitUnavailableException e) {
+          throw new SplitUnavailableException(
+              "Source %s cannot start again at offset %d of split %s: %s. Use StartingOffsets.earliest() or offsets(...)"
+                  .formatted(
+                      split.getId().getSource(), offset, split.getId().getSplit(), e.getMessage()),
+              e);
+        }
+      }
+    }
+    return starts;
+  }
+
+  private static SplitPosition moveSplit(
+      SplitPosition split, long offset, PositionVerifier verifier) throws IOException {
+    ResumePosition resolved =
+        verifier.resolveOffset(SourceEnumerator.toConnectorPosition(split), offset);
+    return split.toBuilder()
+        .setIdentity(resolved.position().identity())
+        .setNextOffset(resolved.position().offset())
+        .setFingerprint(resolved.fingerprint())
+        .build();
   }
 
   /** A split that is left out now would be read from its beginning later, or never. */
@@ -108,13 +171,7 @@ public record StartPositions(List<SplitPosition> positions, Optional<String> fai
                     findOffsetAt(time, split, enumerator, verifier);
                 default -> requireOffset(start, givenOffsets, split, endOffsets[index]);
               };
-          ResumePosition resolved = verifier.resolveOffset(split, offset);
-          starts.add(
-              splits.get(index).toBuilder()
-                  .setIdentity(resolved.position().identity())
-                  .setNextOffset(resolved.position().offset())
-                  .setFingerprint(resolved.fingerprint())
-                  .build());
+          starts.add(moveSplit(splits.get(index), offset, verifier));
         } catch (SplitUnavailableException e) {
           throw new SplitUnavailableException(
               "split %s: %s".formatted(split.splitId(), e.getMessage()));

@@ -16,6 +16,7 @@ import io.keyflow.protocol.manifest.Manifest;
 import io.keyflow.protocol.manifest.SplitId;
 import io.keyflow.protocol.manifest.SplitPosition;
 import io.keyflow.protocol.manifest.StageWatermark;
+import io.keyflow.protocol.metadata.ClusterMetadata;
 import io.keyflow.protocol.ownership.ClusterLocation;
 import io.keyflow.testsupport.connector.SimulatedSource;
 import io.keyflow.testsupport.connector.SimulatedStore;
@@ -25,14 +26,18 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The source has two splits of 10 records, and the job starts it at the latest offsets. */
 class RestoredBoundsTest {
   private final EventQueue events = new EventQueue(1, _ -> {});
   private final SimulatedSource source = new SimulatedSource(events);
+  private InputPosition previous = InputPosition.getDefaultInstance();
 
   @BeforeEach
   void createSplits() {
@@ -46,8 +51,35 @@ class RestoredBoundsTest {
 
   @Test
   void appliesStartingOffsetsOnlyToASourceWithoutPositions() throws IOException {
-    assertThat(completeRanges(true, InputPosition.newBuilder())).containsExactly("10-10", "10-10");
+    assertThat(completeNewSource(true, createRequest(true, false)))
+        .containsExactly("10-10", "10-10");
     assertThat(completeRanges(false, createInput(createPosition(3)))).containsExactly("3-");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void repeatsTheStartOfASourceThatTheReplacedStateHasRead(boolean isEmpty) throws IOException {
+    previous = createInput(createPosition(9).setStartOffset(4)).build();
+
+    assertThat(completeNewSource(false, createRequest(isEmpty, false))).containsExactly("4-");
+    assertThat(completeNewSource(true, createRequest(isEmpty, false)))
+        .containsExactly("4-10", "0-10");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void skipsInputOnlyWithAConfirmationIfTheStartIsUnknown(boolean isEmpty) throws IOException {
+    previous = createInput(createPosition(9)).build();
+
+    assertThatThrownBy(() -> completeNewSource(false, createRequest(isEmpty, false)))
+        .hasMessageContainingAll("--skip-missing-input", "split 0: offsets 0 to 9");
+    assertThat(completeNewSource(false, createRequest(isEmpty, true)))
+        .containsExactly("10-", "10-");
+  }
+
+  @Test
+  void doesNotMoveTheSplitsThatHaveAppearedSinceAStateWithoutAny() throws IOException {
+    assertThat(completeRanges(false, InputPosition.newBuilder())).isEmpty();
   }
 
   @Test
@@ -83,6 +115,18 @@ class RestoredBoundsTest {
     return InputPosition.newBuilder().addSplits(position);
   }
 
+  private static RestoreRequest createRequest(boolean isEmpty, boolean skipsInput) {
+    return new RestoreRequest(isEmpty ? null : "savepoint", null, isEmpty, skipsInput, false, null);
+  }
+
+  /** The restored state is empty, or its job lacks the source. */
+  private List<String> completeNewSource(boolean isBounded, RestoreRequest request)
+      throws IOException {
+    Manifest.Builder manifest = Manifest.newBuilder();
+    manifest.getJobBuilder().addSources(request.empty() ? "input" : "other");
+    return completeManifest(isBounded, manifest.build(), request);
+  }
+
   private List<String> completeRanges(boolean isBounded, InputPosition.Builder input)
       throws IOException {
     Manifest manifest =
@@ -90,13 +134,25 @@ class RestoredBoundsTest {
             .setJob(JobDescriptor.newBuilder().addSources("input"))
             .setInput(input)
             .build();
+    return completeManifest(isBounded, manifest, createRequest(false, false));
+  }
+
+  private List<String> completeManifest(
+      boolean isBounded, Manifest manifest, RestoreRequest request) throws IOException {
+    var restore =
+        new RestorePlan(
+            request,
+            ClusterMetadata.getDefaultInstance(),
+            Optional.empty(),
+            previous,
+            DroppedSplits.NONE);
     var plan =
         new InputPlan(
             new InputRepair(manifest, List.of(), List.of(), List.of()),
             manifest.getInput(),
             List.of(),
             Set.of());
-    return RestoredBounds.completePositions(plan, createJob(isBounded))
+    return RestoredBounds.completePositions(plan, createJob(isBounded), restore)
         .getManifest()
         .getInput()
         .getSplitsList()

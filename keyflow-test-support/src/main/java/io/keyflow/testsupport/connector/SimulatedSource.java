@@ -3,6 +3,7 @@ package io.keyflow.testsupport.connector;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.protobuf.ByteString;
+import io.keyflow.api.connector.MissingInputException;
 import io.keyflow.api.connector.RecordAttributes;
 import io.keyflow.api.connector.RecordHandler;
 import io.keyflow.api.connector.ResumePosition;
@@ -61,6 +62,7 @@ public final class SimulatedSource {
   private boolean hasFingerprints;
   private boolean canReuseSplitIds;
   private boolean identifiesData;
+  private boolean isMissing;
   private String splitIdPrefix = "";
   private int fixedPollRecordCount;
   private boolean endsPollsOnRequest;
@@ -89,6 +91,11 @@ public final class SimulatedSource {
   /** Makes discoveries omit split 0, like a deleted file. */
   public void hideFirstSplit() {
     firstListedSplit = 1;
+  }
+
+  /** Makes discoveries report that the whole source does not exist. */
+  public void setMissing(boolean newIsMissing) {
+    isMissing = newIsMissing;
   }
 
   public int getSplitCount() {
@@ -237,6 +244,9 @@ public final class SimulatedSource {
               events.runFor(Duration.ofMillis(10));
             }
             checkReachable(nodeOutage);
+            if (isMissing) {
+              throw new MissingInputException("the topic does not exist", new IOException());
+            }
             return IntStream.range(firstListedSplit, splits.size())
                 .mapToObj(
                     split ->

@@ -157,12 +157,12 @@ class InputRangeIT {
       cluster.getAdmin().waitForNewCheckpoint();
       verifyFinishedJob(cluster, bootstrapServers);
 
-      // An empty state resolves the ranges again, and they now include the second production.
+      // An empty state keeps the starts. Its new ends include the second production.
       runKeyflow("restore", "--dir", clusterDirectory, "--empty", "--yes").assertSuccess();
       cluster.getAdmin().waitForStatus("the second end", ClusterStatus::finished);
       assertCount(cluster, "by-group", 2 * NUMBER_COUNT - FIRST_NUMBER_OF_GROUP);
       assertCount(cluster, "lines", 2 * LINE_COUNT);
-      assertCount(cluster, "latest", 0);
+      assertCount(cluster, "latest", NUMBER_COUNT);
     }
   }
 

@@ -138,6 +138,41 @@ class InputRangeScenarioTest extends SimulationScenario {
   }
 
   @Test
+  void checkpointsKeepTheResolvedStart() {
+    createPausedCluster(StartingOffsets.latest());
+    waitForCheckpointZero();
+    cluster.getProducer().setProducing(true);
+    runForSeconds(3);
+    new FaultInjector(cluster).injectFault(FaultKind.LOSE_OWNER_AND_BACKUP, Duration.ofSeconds(2));
+    driver.verifyFinalState();
+
+    assertThat(cluster.getMetadata().getInput().getSplitsList())
+        .anyMatch(split -> split.getNextOffset() > EXCLUDED_RECORD_COUNT)
+        .allMatch(split -> split.getStartOffset() == EXCLUDED_RECORD_COUNT);
+  }
+
+  @Test
+  void latestOffsetsOfAnAwaitedTopicAreItsBeginningOnTheNextLeader() {
+    createCluster(
+        new ClusterSpec(
+            3, 1, SPLIT_COUNT, JobShape.ofInput(StartingOffsets.latest(), false), Map.of()));
+    cluster.getSource().setMissing(true);
+    runForSeconds(10);
+    assertThat(waitForReason(WaitReason.Code.SOURCE_UNAVAILABLE).message())
+        .contains("does not exist");
+    cluster.getSource().getOutage().activateFor(Duration.ofSeconds(10));
+    cluster.getSource().setMissing(false);
+
+    new FaultInjector(cluster).injectFault(FaultKind.RESTART_ALL_NODES, Duration.ofSeconds(2));
+    runForSeconds(20);
+
+    assertThat(cluster.getMetadata().getInput().getSplitsList())
+        .hasSize(SPLIT_COUNT)
+        .allMatch(split -> split.hasStartOffset() && split.getStartOffset() == 0);
+    driver.verifyFinalState();
+  }
+
+  @Test
   void sourceThatADeploymentAddsStartsAtItsLatestOffsetsOnce() {
     createPausedCluster(StartingOffsets.latest());
     driver.waitUntilServing(1);
