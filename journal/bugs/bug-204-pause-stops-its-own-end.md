@@ -9,7 +9,7 @@ Found by an independent tester (a model), with `async_backlog_fills_state.py` an
 **Fix.**
 - From 90% of the capacity, a task asks only for `NEW_INPUT`, which stops the sources but no calls. It asks for `SOURCES` from 92%, not counting up to 7% of pending events. Both values are known to workers of 0.3.0.
 - A held call is retried in any pause for memory, with the events that have waited behind it. A `process` stage does the same.
-- A paused source still samples its splits, and sends its watermark.
+- A paused source still samples its splits, and sends its watermark. A second tester (a model) found that the reader of files did not look at them without a poll; it now does (`JsonLinesSourceTest.followsTheEndOfAFileWithoutAPoll`).
 
 | Option for the calls | Result |
 |---|---|

@@ -135,6 +135,19 @@ final class FileCursor {
     }
   }
 
+  /** Looks at the file without reading a line, unless that was done within {@code maxAgeNanos}. */
+  void refreshLag(long maxAgeNanos) {
+    if (getLagAgeNanos() < maxAgeNanos) {
+      return;
+    }
+    try {
+      var _ = fetchEndOffset();
+    } catch (IOException e) {
+      failure = e;
+      knownEndOffset = -1;
+    }
+  }
+
   /** Extrapolates from the mean length of the lines read so far. */
   long estimateLagRecords() {
     if (knownEndOffset == position) {

@@ -23,6 +23,9 @@ import org.jspecify.annotations.Nullable;
 final class JsonLinesReader implements SourceReader {
   private static final int MAX_POLLED_FILE_COUNT = 64;
 
+  /** How often a task that may not poll looks at each file. An end is valid for 500 ms. */
+  private static final long MAX_LAG_AGE_NANOS = 300_000_000;
+
   private final Path sourcePath;
   private final boolean followsRotation;
   private final Semaphore wakeUpSignal = new Semaphore(0);
@@ -144,6 +147,11 @@ final class JsonLinesReader implements SourceReader {
   @Override
   public long estimateLagRecords(int splitIndex) {
     return cursors.get(splitIndex).estimateLagRecords();
+  }
+
+  @Override
+  public void refreshLag() {
+    cursors.forEach(cursor -> cursor.refreshLag(MAX_LAG_AGE_NANOS));
   }
 
   @Override

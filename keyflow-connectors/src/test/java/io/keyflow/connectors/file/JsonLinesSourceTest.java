@@ -3,6 +3,7 @@ package io.keyflow.connectors.file;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
 
 import com.sun.management.ThreadMXBean;
 import io.keyflow.api.connector.RecordHandler;
@@ -65,6 +66,23 @@ class JsonLinesSourceTest {
       assertThat(readToEnd(reader)).isEqualTo(lines.subList(index, lines.size()));
       assertThat(reader.estimateLagRecords(0)).isZero();
     }
+  }
+
+  @Test
+  void followsTheEndOfAFileWithoutAPoll() throws IOException {
+    SourceReader reader = createReader(appendText("input.jsonl", "[1]\n"));
+    assertThat(readToEnd(reader)).hasSize(1);
+
+    appendText("input.jsonl", "[2]\n");
+
+    await()
+        .pollInSameThread()
+        .until(
+            () -> {
+              reader.refreshLag();
+              return reader.getKnownEndOffset(0) > reader.getPosition(0);
+            });
+    assertThat(readToEnd(reader)).containsExactly("[2]");
   }
 
   @Test

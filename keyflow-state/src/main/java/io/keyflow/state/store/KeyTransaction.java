@@ -406,11 +406,11 @@ public final class KeyTransaction implements KeyState {
             chunks.getFirst().sizeBytes()
                 + laterChunkBytes
                 + schema.getCell(slot).getLength(entry));
-    limits.listLoads().acquireBytes(sizeBytes);
+    int acquiredBytes = limits.listLoads().tryAcquireBytes(sizeBytes) ? sizeBytes : 0;
     try {
-      missingListBuffer = new ByteWriter(sizeBytes);
+      missingListBuffer = new ByteWriter(acquiredBytes);
     } catch (OutOfMemoryError e) {
-      limits.listLoads().releaseBytes(sizeBytes);
+      limits.listLoads().releaseBytes(acquiredBytes);
       throw e;
     }
     cellsBySlot[slot].countRead();

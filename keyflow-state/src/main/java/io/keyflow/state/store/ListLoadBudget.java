@@ -16,18 +16,22 @@ final class ListLoadBudget {
   }
 
   /**
-   * Takes {@code sizeBytes} until {@link #releaseBytes}.
+   * Takes {@code sizeBytes} until {@link #releaseBytes}. Returns false if other lists leave no
+   * room.
    *
-   * @throws StateLimitException if they do not fit now
+   * @throws StateLimitException if they can never fit
    */
-  void acquireBytes(long sizeBytes) {
-    long previousBytes = usedBytes.getAndAdd(sizeBytes);
-    if (previousBytes + sizeBytes > limitBytes) {
-      releaseBytes(sizeBytes);
+  boolean tryAcquireBytes(long sizeBytes) {
+    if (sizeBytes > limitBytes) {
       throw new StateLimitException(
-          "Reading the list as a whole needs %d bytes of heap, but this worker has %d for loading lists, of which %d are in use. Raise its heap (-Xmx), or shorten the list"
-              .formatted(sizeBytes, limitBytes, previousBytes));
+          "Reading the list as a whole needs %d bytes of heap, but this worker has %d for loading lists. Raise its heap (-Xmx), or shorten the list"
+              .formatted(sizeBytes, limitBytes));
     }
+    if (usedBytes.addAndGet(sizeBytes) > limitBytes) {
+      releaseBytes(sizeBytes);
+      return false;
+    }
+    return true;
   }
 
   void releaseBytes(long sizeBytes) {

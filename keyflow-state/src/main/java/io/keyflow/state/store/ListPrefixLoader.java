@@ -80,7 +80,8 @@ final class ListPrefixLoader {
 
   /**
    * Begins to wait for a list that has a prefix. {@code buffer} has room for the whole list, and
-   * holds its capacity of the budget, which the end of the wait releases.
+   * holds its capacity of the budget, which the end of the wait releases. Without capacity, the
+   * wait ends with the first chunk, so that the call is repeated and asks the budget again.
    */
   void awaitList(KeyGroup group, EntryKey key, int slot, ByteWriter buffer) {
     cancelWait(group, key);
@@ -88,9 +89,14 @@ final class ListPrefixLoader {
     byte[] keyBytes =
         Arrays.copyOfRange(key.getArray(), key.getOffset(), key.getOffset() + key.getLength());
     var list = new AwaitedList(keyBytes, slot, prefix.getFirstIndex(), buffer);
-    for (ListChunk chunk : prefix.listChunks()) {
-      int offset = buffer.reserve(chunk.sizeBytes());
-      list.missingChunks.put(chunk.id(), new MissingChunk(chunk, offset + chunk.sizeBytes()));
+    List<ListChunk> chunks = prefix.listChunks();
+    if (list.reservedBytes == 0) {
+      list.missingChunks.put(chunks.getFirst().id(), new MissingChunk(chunks.getFirst(), 0));
+    } else {
+      for (ListChunk chunk : chunks) {
+        int offset = buffer.reserve(chunk.sizeBytes());
+        list.missingChunks.put(chunk.id(), new MissingChunk(chunk, offset + chunk.sizeBytes()));
+      }
     }
     lists.put(new AwaitedKey(group, ByteBuffer.wrap(list.key)), list);
   }
@@ -124,6 +130,10 @@ final class ListPrefixLoader {
     MissingChunk missing = list == null ? null : list.missingChunks.get(chunkId);
     if (list == null || missing == null) {
       return false;
+    }
+    if (list.reservedBytes == 0) {
+      cancelWait(group, ownerKey);
+      return true;
     }
     ByteReader elements = missing.chunk().readElements(record, list.firstIndex);
     int length = elements.getRemaining();

@@ -2,7 +2,6 @@ package io.keyflow.state.store;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatNoException;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.keyflow.api.codec.Codecs;
@@ -68,18 +67,31 @@ class ListPrefixTest {
 
   @Test
   void failsOnlyTheCallThatReadsAListForWhichTheHeapHasNoRoom() {
-    appendElements(MAX_LENGTH);
+    String element = "x".repeat(2 * (int) LOAD_BUDGET_BYTES / MAX_LENGTH);
+    for (int count = 0; count < MAX_LENGTH; count++) {
+      test.addElement(KEY, LIST, element);
+    }
     test.offloadAllKeys();
-    loadBudget.acquireBytes(LOAD_BUDGET_BYTES - 1000);
 
     assertThatThrownBy(this::readInTransaction)
         .isInstanceOf(StateLimitException.class)
         .hasMessageContaining("Raise its heap");
-    appendElements(1);
+
+    appendElements(MAX_LENGTH);
+    assertThat(readInTransaction()).isEqualTo(model);
+  }
+
+  @Test
+  void repeatsACallUntilOtherListsLeaveRoomForItsList() {
+    appendElements(MAX_LENGTH);
+    test.offloadAllKeys();
+    assertThat(loadBudget.tryAcquireBytes(LOAD_BUDGET_BYTES - 1000)).isTrue();
+
+    assertThatThrownBy(this::readInTransaction).isInstanceOf(ColdKeyException.class);
 
     loadBudget.releaseBytes(LOAD_BUDGET_BYTES - 1000);
     assertThat(readInTransaction()).isEqualTo(model);
-    assertThatNoException().isThrownBy(() -> loadBudget.acquireBytes(LOAD_BUDGET_BYTES));
+    assertThat(loadBudget.tryAcquireBytes(LOAD_BUDGET_BYTES)).isTrue();
   }
 
   @Test
@@ -94,7 +106,7 @@ class ListPrefixTest {
 
     test.store.getColdKeys().discardPendingWork();
 
-    assertThatNoException().isThrownBy(() -> loadBudget.acquireBytes(LOAD_BUDGET_BYTES));
+    assertThat(loadBudget.tryAcquireBytes(LOAD_BUDGET_BYTES)).isTrue();
   }
 
   @Test
