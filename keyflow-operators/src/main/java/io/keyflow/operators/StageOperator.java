@@ -206,6 +206,9 @@ public final class StageOperator<O> implements KeyedOperator {
             || !tryProcessRecord(batch, position, index)) {
           return position;
         }
+        if (caller.getContext().takeDueTimerFlag()) {
+          hasDueTimers = timers.hasDueTimers();
+        }
         if (index == 0) {
           prefetcher.observeRecord(batch, position);
         }

@@ -49,6 +49,19 @@ class DueTimersTest {
   }
 
   @Test
+  void firesATimerThatIsDueAtItsRegistrationBeforeTheNextRecordOfTheBatch() {
+    try (var test = new TestOperator(new TimerSetter(), _ -> {})) {
+      test.operator.advanceWatermark(200);
+
+      test.sendEvents("key", 100, "first", "second", "third");
+
+      assertThat(test.outputs)
+          .containsExactly(
+              "first@100", "timer-key@100", "second@100", "timer-key@100", "third@100");
+    }
+  }
+
+  @Test
   void holdsAKeyWhoseTimerKeepsRegisteringItself() {
     try (var test = new TestOperator(new TimerSetter(), _ -> {})) {
       test.sendEvents("loop", 1, "event");

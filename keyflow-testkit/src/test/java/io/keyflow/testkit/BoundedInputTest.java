@@ -19,7 +19,10 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiPredicate;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class BoundedInputTest {
   /** Fires every 10 ms from an event on, while {@code continues} accepts the time and watermark. */
@@ -38,6 +41,50 @@ class BoundedInputTest {
       if (continues.test(timestamp, context.getWatermark())) {
         context.registerTimer(domain, timestamp + 10);
       }
+    }
+  }
+
+  /**
+   * An event registers a reminder, which registers one escalation. The event 0 instead starts an
+   * endless chain, each of whose timers also registers an earlier one that has no successor.
+   */
+  private record Reminders() implements KeyedFunction<Long, Long> {
+    @Override
+    public void processEvent(Long event, KeyedContext<Long> context) {
+      context.registerTimer(TimeDomain.EVENT_TIME, 10_000 + event);
+    }
+
+    @Override
+    public void onTimer(TimeDomain domain, long timestamp, KeyedContext<Long> context) {
+      if (context.getKey().equals("endless")) {
+        if (timestamp % 2 == 0) {
+          context.registerTimer(domain, timestamp + 1);
+          context.registerTimer(domain, timestamp + 2);
+        }
+      } else if (timestamp < 100_000) {
+        context.registerTimer(domain, timestamp + 100_000);
+      } else {
+        context.emit(timestamp);
+      }
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void rejectsNoTimerOfAShortChain(boolean hasEndlessChain) {
+    Job job =
+        builder ->
+            readTimes(builder, "a", true)
+                .keyBy(Codecs.LONG, time -> time == 0 ? "endless" : "key-" + Math.max(time, 150))
+                .process("reminders", new Reminders())
+                .writeJson("out", Long.class, _ -> "");
+    try (var harness = new JobHarness(job)) {
+      sendTimes(harness, "a", LongStream.rangeClosed(hasEndlessChain ? 0 : 1, 350).toArray());
+
+      harness.endInput("a");
+
+      assertThat(readOutput(harness)).hasSize(350);
+      assertThat(harness.getRejectedRecords()).hasSize(hasEndlessChain ? 2 : 0);
     }
   }
 

@@ -132,15 +132,17 @@ public final class FunctionCaller<O> {
   private @Nullable Throwable fireTimerAfterInput(long timestamp, long sourceTimestamp) {
     boolean isAfterEnd = timestamp > context.getInputEnd();
     TimerChainLimit limit = timerLoops.getChainLimit();
-    String key = transaction.getKey();
+    TimerChainLimit.Link link =
+        isAfterEnd && !stage.timerFunction().hasFiniteTimerChains()
+            ? limit.beginCall(transaction.getKey(), timestamp)
+            : null;
     context.setWatermark(isAfterEnd ? EventTime.FINAL_WATERMARK : context.getInputEnd());
-    context.setChainEnded(!limit.permitsSuccessor(timestamp));
+    context.setChainLink(link);
     Throwable failure = callTimerFunction(TimeDomain.EVENT_TIME, timestamp, sourceTimestamp);
-    context.setChainEnded(false);
+    context.setChainLink(null);
     context.setWatermark(EventTime.FINAL_WATERMARK);
-    if (failure == null && isAfterEnd && !stage.timerFunction().hasFiniteTimerChains()) {
-      long nextTimestamp = context.getMinRegisteredTimestamp(TimeDomain.EVENT_TIME);
-      limit.recordCall(key, timestamp, nextTimestamp != Long.MAX_VALUE);
+    if (failure == null && link != null) {
+      limit.finishCall(link);
     }
     return failure;
   }

@@ -51,13 +51,14 @@ public final class FunctionContext<O> implements StageContext<O> {
   private long watermark = Long.MIN_VALUE;
   private long processingTime;
   private boolean hasOutput;
+  private boolean hasDueTimer;
   private boolean hasCombinedTimers;
   private boolean isRepetition;
   private final Set<String> consumedTags;
   private long inputEndMillis = EventTime.FINAL_WATERMARK;
 
-  /** Whether the call in progress may register no event-time timer; see {@link TimerChainLimit}. */
-  private boolean isChainEnded;
+  /** Null unless the call in progress is that of a timer after the end of bounded input. */
+  private TimerChainLimit.@Nullable Link chainLink;
 
   FunctionContext(
       StageNode<O> stage,
@@ -201,7 +202,7 @@ public final class FunctionContext<O> implements StageContext<O> {
 
   @Override
   public void registerTimer(TimeDomain domain, long timestamp) {
-    if (isChainEnded && domain == TimeDomain.EVENT_TIME) {
+    if (chainLink != null && chainLink.isLast() && domain == TimeDomain.EVENT_TIME) {
       beginOutput();
       output.rejectTimer(getKey(), domain, timestamp, TimerChainLimit.REJECTION_CAUSE);
       return;
@@ -209,11 +210,27 @@ public final class FunctionContext<O> implements StageContext<O> {
     int domainId = getDomainId(domain);
     transaction.registerTimer(domainId, timestamp);
     minRegisteredTimestamps[domainId] = Math.min(minRegisteredTimestamps[domainId], timestamp);
+    hasDueTimer |= timestamp <= (domain == TimeDomain.EVENT_TIME ? watermark : processingTime);
+    if (chainLink != null && domain == TimeDomain.EVENT_TIME) {
+      chainLink.addSuccessor(timestamp);
+    }
   }
 
   @Override
   public void deleteTimer(TimeDomain domain, long timestamp) {
     transaction.deleteTimer(getDomainId(domain), timestamp);
+    if (chainLink != null && domain == TimeDomain.EVENT_TIME) {
+      chainLink.deleteTimer(timestamp);
+    }
+  }
+
+  /** Returns whether a timer that may be due has been registered since the previous call. */
+  public boolean takeDueTimerFlag() {
+    if (!hasDueTimer) {
+      return false;
+    }
+    hasDueTimer = false;
+    return true;
   }
 
   void emitIndexUpdate(int edgePosition, IndexNode.Update update) {
@@ -243,8 +260,8 @@ public final class FunctionContext<O> implements StageContext<O> {
     return inputEndMillis;
   }
 
-  void setChainEnded(boolean isChainEnded) {
-    this.isChainEnded = isChainEnded;
+  void setChainLink(TimerChainLimit.@Nullable Link chainLink) {
+    this.chainLink = chainLink;
   }
 
   public void setProcessingTime(long processingTime) {

@@ -1,0 +1,11 @@
+# The limit on periodic timers rejected finite ones
+
+An independent tester (a model) found it with `bounded_end_rejects_finite_timers.py`. Each of a customer's 150 invoices had a reminder, which registered one escalation. At the end of bounded input, 100 of 350 escalations were rejected, half of them of other customers.
+
+`TimerChainLimit` counted a key's successive calls that registered any timer, and then ended the chains of all keys. It now stores each timer's depth in its own chain, and ends only that chain.
+Following only a call's earliest or latest successor would have been smaller, but misses a periodic timer that also registers a one-off timer.
+
+A task stores up to 65,536 depths. Beyond that, and only after one chain has really reached the limit, timers without a stored depth end there too; otherwise millions of endless chains would take a quadratic time.
+A periodic timer that ignores the final watermark still fires 100 more times, as documented, and a recovery restarts that count.
+
+`BoundedInputTest.rejectsNoTimerOfAShortChain` shows it, and the script passes.
