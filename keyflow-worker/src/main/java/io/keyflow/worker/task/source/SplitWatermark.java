@@ -1,5 +1,6 @@
 package io.keyflow.worker.task.source;
 
+import static java.util.concurrent.TimeUnit.DAYS;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
@@ -48,6 +49,9 @@ final class SplitWatermark {
   /** A shorter gap can be the time that a recovery has taken, which is not counted as silence. */
   private static final long MIN_BACKFILL_AGE_MILLIS = 120_000;
 
+  /** A time that is further in the future has a wrong unit, or stands for "never". */
+  private static final long MAX_END_AHEAD_MILLIS = DAYS.toMillis(366);
+
   /** Shorter durations are left out of positions, which keeps those of busy splits small. */
   private static final long MIN_STORED_DURATION_NANOS = MILLISECONDS.toNanos(100);
 
@@ -60,6 +64,9 @@ final class SplitWatermark {
   private final long idleTimeoutNanos;
   private final long periodNanos;
   private final EventTimeline timeline;
+
+  /** Unlike the timeline, it counts every plausible time, and never decreases. */
+  private long maxEventMillis = EventTimeline.NONE;
 
   private boolean hasNewEvents;
   private long sampleNanos;
@@ -93,6 +100,9 @@ final class SplitWatermark {
 
   /** Adds an event, in offset order. {@code recordTimestamp} is at most {@code wallMillis}. */
   void addEvent(long eventMillis, long recordTimestamp, long wallMillis) {
+    if (eventMillis > maxEventMillis && eventMillis <= wallMillis + MAX_END_AHEAD_MILLIS) {
+      maxEventMillis = eventMillis;
+    }
     long latestMillis = wallMillis + maxSkewMillis;
     if (eventMillis > latestMillis + maxDisorderMillis || eventMillis < -MAX_MAGNITUDE_MILLIS) {
       return;
@@ -183,7 +193,7 @@ final class SplitWatermark {
   /** Returns the watermark of a split that has no further events. */
   Watermark getEndedWatermark() {
     return Watermark.ofEndedSplit(
-        subtractDisorder(timeline.getTrustedMillis()), timeline.getHeadMillis());
+        subtractDisorder(timeline.getTrustedMillis()), Math.max(maxEventMillis, timeline.getHeadMillis()));
   }
 
   /** Continues from a checkpoint, or from the end of a replayed segment. */
@@ -197,6 +207,10 @@ final class SplitWatermark {
             ? position.getPendingEventTimeMillis()
             : EventTimeline.NONE,
         progress.getJumpsList());
+    maxEventMillis =
+        Math.max(
+            maxEventMillis,
+            progress.hasMaxEventMillis() ? progress.getMaxEventMillis() : timeline.getHeadMillis());
     restoredEmptyNanos = MILLISECONDS.toNanos(progress.getEmptyMillis());
     activeNanos = sampleNanos - restoredEmptyNanos;
     headNanos = sampleNanos - MILLISECONDS.toNanos(progress.getSilenceMillis());
@@ -228,6 +242,9 @@ final class SplitWatermark {
             .setEmptyMillis(convertToStoredMillis(getEmptyNanos()))
             .setSilenceMillis(convertToStoredMillis(sampleNanos - headNanos));
     timeline.writeJumps(progress);
+    if (maxEventMillis > timeline.getHeadMillis()) {
+      progress.setMaxEventMillis(maxEventMillis);
+    }
     if (latestLiveMillis > Math.max(0, timeline.getTrustedMillis())) {
       progress
           .setLatestLiveMillis(latestLiveMillis)

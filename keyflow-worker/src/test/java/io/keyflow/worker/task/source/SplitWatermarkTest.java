@@ -290,6 +290,40 @@ class SplitWatermarkTest {
     assertThat(getWatermark()).isEqualTo(BACKLOG_START + HOUR - DISORDER - 1);
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void endsAtItsGreatestEventTimeDespiteAnOlderLastRecord(boolean isRestoredLast) {
+    for (int minute = 0; minute <= 600; minute++) {
+      addEvent(BACKLOG_START + minute * MINUTE);
+    }
+    if (!isRestoredLast) {
+      restoreSplit();
+    }
+    addEvent(BACKLOG_START + HOUR);
+    if (isRestoredLast) {
+      restoreSplit();
+    }
+
+    assertThat(split.getEndedWatermark().endMillis()).isEqualTo(BACKLOG_START + 10 * HOUR);
+  }
+
+  @Test
+  void endsAtATimeThatIsAheadOfTheClocksButNotAtOneInAWrongUnit() {
+    addEvent(BACKLOG_START + HOUR, BACKLOG_START, RecordTime.TRUE_TIME);
+    assertThat(split.getEndedWatermark().endMillis()).isEqualTo(BACKLOG_START + HOUR);
+
+    addEvent(START + 48 * HOUR);
+    addEvent(START * 1000);
+    assertThat(split.getEndedWatermark().endMillis()).isEqualTo(START + 48 * HOUR);
+  }
+
+  private void restoreSplit() {
+    SplitPosition.Builder position = SplitPosition.newBuilder();
+    split.writePosition(position);
+    split = createSplit();
+    split.restorePosition(position.build());
+  }
+
   private SplitWatermark createSplit() {
     return new SplitWatermark(
         EventTime.of(Long::longValue, Duration.ofMillis(DISORDER)),
