@@ -123,8 +123,11 @@ public interface KeyedOperator extends AutoCloseable {
    */
   boolean hasOpenProcessingWindows();
 
-  /** Sets whether later stages may advance their event time without this one. */
-  void setOutputIdle(boolean isOutputIdle);
+  /**
+   * Sets the least timestamp of the output of processing-time timers, because later stages may have
+   * passed this one's watermark.
+   */
+  void setMinTimerOutputMillis(long timestamp);
 
   /** Returns a time before which no processing-time timer is due, or {@code Long.MAX_VALUE}. */
   long getNextProcessingTimerMillis();

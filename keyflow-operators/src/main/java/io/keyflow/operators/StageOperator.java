@@ -59,7 +59,7 @@ public final class StageOperator<O> implements KeyedOperator {
 
   private FunctionCaller<O> caller;
   private Consumer<ColdAddress> coldKeyListener = _ -> {};
-  private boolean isOutputIdle;
+  private long minTimerOutputMillis = Long.MIN_VALUE;
   private long inputEndMillis = EventTime.FINAL_WATERMARK;
   private long processingTime;
   private long jobTimeMillis = Long.MIN_VALUE;
@@ -288,9 +288,9 @@ public final class StageOperator<O> implements KeyedOperator {
   }
 
   @Override
-  public void setOutputIdle(boolean isOutputIdle) {
-    this.isOutputIdle = isOutputIdle;
-    caller.setOutputIdle(isOutputIdle);
+  public void setMinTimerOutputMillis(long timestamp) {
+    minTimerOutputMillis = timestamp;
+    caller.setMinTimerOutputMillis(timestamp);
   }
 
   @Override
@@ -503,7 +503,7 @@ public final class StageOperator<O> implements KeyedOperator {
           new FunctionCaller<>(
               stage, slots, inputs, store, caller.getOutput(), caller.getGuard(), timerLoops);
     }
-    caller.setOutputIdle(isOutputIdle);
+    caller.setMinTimerOutputMillis(minTimerOutputMillis);
 
     caller.getContext().setWatermark(timers.getWatermark());
     caller.getContext().setInputEnd(inputEndMillis);

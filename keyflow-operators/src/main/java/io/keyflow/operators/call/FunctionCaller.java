@@ -38,7 +38,7 @@ public final class FunctionCaller<O> {
   private final RecordMetadata metadata = new RecordMetadata();
   private final FunctionContext<O> context;
   private final @Nullable IndexWriter indexWriter;
-  private boolean isOutputIdle;
+  private long minTimerOutputMillis = Long.MIN_VALUE;
 
   public FunctionCaller(
       StageNode<O> stage,
@@ -192,8 +192,8 @@ public final class FunctionCaller<O> {
     return finishOutput(failure);
   }
 
-  public void setOutputIdle(boolean isOutputIdle) {
-    this.isOutputIdle = isOutputIdle;
+  public void setMinTimerOutputMillis(long timestamp) {
+    minTimerOutputMillis = timestamp;
   }
 
   /** Without a watermark that later stages wait for, the present is the best event time. */
@@ -203,9 +203,9 @@ public final class FunctionCaller<O> {
             ? context.getInputEnd()
             : context.getWatermark();
     long afterWatermark = Math.min(watermark, Long.MAX_VALUE - 1) + 1;
-    return isOutputIdle || watermark == Long.MIN_VALUE
-        ? Math.max(afterWatermark, context.getProcessingTime())
-        : afterWatermark;
+    return Math.max(
+        minTimerOutputMillis,
+        watermark == Long.MIN_VALUE ? context.getProcessingTime() : afterWatermark);
   }
 
   private <I> void callFunction(StageInput<I, O> input, byte[] array, int offset, int length) {

@@ -119,6 +119,9 @@ public final class JobTime {
       merged.setFinishedReadUpToMillis(
           Math.min(left.getFinishedReadUpToMillis(), merged.getFinishedReadUpToMillis()));
     }
+    if (left.hasIdleUntilMillis()) {
+      merged.setIdleUntilMillis(Math.max(left.getIdleUntilMillis(), merged.getIdleUntilMillis()));
+    }
     return merged
         .setHasDelayedCalls(left.getHasDelayedCalls() || right.getHasDelayedCalls())
         .setAwaitsInputEnd(left.getAwaitsInputEnd() || right.getAwaitsInputEnd())

@@ -6,6 +6,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.keyflow.api.EventStream;
 import io.keyflow.api.codec.Codecs;
+import io.keyflow.api.function.KeyedContext;
+import io.keyflow.api.function.KeyedFunction;
 import io.keyflow.api.time.EventTime;
 import io.keyflow.api.time.LatePolicy;
 import io.keyflow.api.time.TimeDomain;
@@ -13,6 +15,7 @@ import io.keyflow.api.window.Windows;
 import io.keyflow.worker.dataflow.CountingJob.Event;
 import java.time.Duration;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -245,6 +248,53 @@ class DataflowLatenessTest {
     assertThat(cluster.readCount(1, KEY)).isEqualTo(40);
     assertThat(cluster.saved.getClocks("punctual").getEventTimeMillis())
         .isGreaterThan(cluster.events.getWallMillis() - 5000);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"resumed source", "held timer", "held timer in a recovery"})
+  void givesTheOutputOfAProcessingTimeTimerATimeAfterItsStagesIdleness(String trigger) {
+    long timerDelayMillis = trigger.equals("resumed source") ? 50 : 20_000;
+    var isFailing = new AtomicBoolean(!trigger.equals("resumed source"));
+    var delayedOutput =
+        new KeyedFunction<Event, Event>() {
+          @Override
+          public void processEvent(Event event, KeyedContext<Event> context) {
+            context.registerTimer(
+                TimeDomain.PROCESSING_TIME, context.getProcessingTime() + timerDelayMillis);
+          }
+
+          @Override
+          public void onTimer(TimeDomain domain, long timestamp, KeyedContext<Event> context) {
+            if (isFailing.get()) {
+              throw new IllegalStateException("injected");
+            }
+            context.emit(new Event(TestCluster.KEYS.getLast(), "", 0));
+          }
+        };
+    cluster.addSecondSource();
+    cluster.startJob(
+        job ->
+            countPunctualEvents(
+                job.readJson("table", Event.class)
+                    .withEventTime(EventTime.of(Event::time, Duration.ofSeconds(5)))
+                    .keyBy(Event.class, Event::key)
+                    .process("timers", delayedOutput)
+                    .mergeWith(readEvents(job).withEventTime(EVENT_TIME))),
+        2,
+        SETTINGS);
+    cluster.table.appendRecord(0, formatEvent(cluster.events.getWallMillis()));
+    appendEventEverySecond(22);
+    if (trigger.equals("held timer in a recovery")) {
+      cluster.takeCheckpoint();
+      cluster.startAttempt(cluster.workers.reversed());
+      appendEventEverySecond(1);
+    }
+
+    isFailing.set(false);
+    cluster.table.appendRecord(0, formatEvent(cluster.events.getWallMillis()));
+    appendEventEverySecond(25);
+
+    assertThat(cluster.readCount(1, TestCluster.KEYS.getLast())).isEqualTo(2);
   }
 
   @Test

@@ -507,7 +507,7 @@ final class KeyedEpoch<O> {
     forwardedEndMillis = endMillis;
     isProgressPending = false;
     isOutputIdle = isIdle;
-    operator.setOutputIdle(isIdle);
+    clocks.setOutputIdle(isIdle);
     output.writeProgress(
         new Progress(
             new Watermark(

@@ -62,6 +62,11 @@ final class StageClocks {
   private long forwardedSourceMillis = Long.MIN_VALUE;
   private long processingMillis;
   private long dueMillis = Long.MIN_VALUE;
+  private boolean isOutputIdle;
+
+  /** Later stages may have advanced up to this processing time while the output was idle. */
+  private long idleUntilMillis = Long.MIN_VALUE;
+
   private @Nullable PendingSourceTime pending;
 
   /** Continues the clocks of {@code plan} in {@code operator}, which has the plan's key groups. */
@@ -93,6 +98,9 @@ final class StageClocks {
       operator.expireKeysUpTo(saved.getMaxExpiredTimeMillis());
     }
     operator.advanceSourceTime(saved.getSourceTimeMillis());
+    if (saved.getSnapshotTimes().hasIdleUntilMillis()) {
+      idleUntilMillis = saved.getSnapshotTimes().getIdleUntilMillis();
+    }
     advanceToPresent(false);
   }
 
@@ -110,9 +118,20 @@ final class StageClocks {
     }
     dueMillis = isStateFull ? processingMillis : timerGate.advanceDueMillis(processingMillis);
     operator.advanceProcessingTime(processingMillis, dueMillis);
+    idleUntilMillis = isOutputIdle ? processingMillis : idleUntilMillis;
+    // Idle advance can take the watermark beyond the end of bounded input.
+    operator.setMinTimerOutputMillis(
+        saved.hasInputEndMillis() && saved.getEventTimeMillis() > saved.getInputEndMillis()
+            ? Math.max(idleUntilMillis, saved.getEventTimeMillis() + 1)
+            : idleUntilMillis);
     long nowNanos = clock.getElapsedNanos();
     operator.advanceJobTime(jobClock.convertToJobMillis(nowNanos));
     operator.getHeldEvents().advanceTime(nowNanos);
+  }
+
+  /** Sets whether later stages may advance their event time without this one. */
+  void setOutputIdle(boolean newIsOutputIdle) {
+    isOutputIdle = newIsOutputIdle;
   }
 
   long getProcessingMillis() {
@@ -297,6 +316,9 @@ final class StageClocks {
                     || heldEvents.getSizeBytes() > 0);
     if (heldEvents.getReadUpToLimitMillis() != Long.MAX_VALUE) {
       times.setHeldReadUpToMillis(heldEvents.getReadUpToLimitMillis());
+    }
+    if (idleUntilMillis > saved.getEventTimeMillis()) {
+      times.setIdleUntilMillis(idleUntilMillis);
     }
     saved.setSnapshotTimes(times);
   }
