@@ -34,7 +34,7 @@ import java.util.List;
  * offsets   = 0 | 1 splitCount:u32 rangeCount:u32 (split:i32 next:i64)*
  *             (split:i32 firstHeld:i64 lastHeld:i64)*
  * watermark = millis:i64 idle:u8 idleReadUpTo:i64 timerLimit:i64 firstJump:i64
- *             event:i64 end:i64
+ *             event:i64 end:i64 unused:u8
  * </pre>
  */
 final class ShuffleCodec {
@@ -52,7 +52,9 @@ final class ShuffleCodec {
   private static final int MAX_FIELD_BYTES = 64;
 
   private static final List<PauseRequest> PAUSE_REQUESTS = List.of(PauseRequest.values());
-  private static final List<Watermark.Backfill> BACKFILLS = List.of(Watermark.Backfill.values());
+
+  /** Tells a worker of release 0.3.0 to follow no first jump before its delay has passed. */
+  private static final byte AWAIT_FIRST_JUMPS = 2;
 
   private final ByteBufAllocator allocator;
   private final BatchPool pool;
@@ -250,25 +252,20 @@ final class ShuffleCodec {
         .writeLong(watermark.firstJumpMillis())
         .writeLong(watermark.eventMillis())
         .writeLong(watermark.endMillis())
-        .writeByte(BACKFILLS.indexOf(watermark.backfill()));
+        .writeByte(AWAIT_FIRST_JUMPS);
   }
 
-  private static Watermark decodeWatermark(ByteBuf frame) throws IOException {
-    return new Watermark(
-        frame.readLong(),
-        frame.readBoolean(),
-        frame.readLong(),
-        frame.readLong(),
-        frame.readLong(),
-        frame.readLong(),
-        frame.readLong(),
-        decodeBackfill(frame.readUnsignedByte()));
-  }
-
-  private static Watermark.Backfill decodeBackfill(int ordinal) throws IOException {
-    if (ordinal >= BACKFILLS.size()) {
-      throw new IOException("A watermark has the unknown backfill state " + ordinal);
-    }
-    return BACKFILLS.get(ordinal);
+  private static Watermark decodeWatermark(ByteBuf frame) {
+    var watermark =
+        new Watermark(
+            frame.readLong(),
+            frame.readBoolean(),
+            frame.readLong(),
+            frame.readLong(),
+            frame.readLong(),
+            frame.readLong(),
+            frame.readLong());
+    frame.skipBytes(1);
+    return watermark;
   }
 }

@@ -14,7 +14,6 @@ package io.keyflow.worker.shuffle;
  * @param eventMillis {@code millis} without the idle advance of sources
  * @param endMillis the greatest event time of the splits if all of them have ended and no earlier
  *     stage has a timer or a held event left, and otherwise {@link #NOT_ENDED}
- * @param backfill whether first jumps may be followed without other splits' events
  */
 public record Watermark(
     long millis,
@@ -23,17 +22,7 @@ public record Watermark(
     long timerLimitMillis,
     long firstJumpMillis,
     long eventMillis,
-    long endMillis,
-    Backfill backfill) {
-  /** Merging selects the later constant. Shuffle frames carry the ordinals. */
-  public enum Backfill {
-    NONE,
-    /** A split in its first jump has had enough old events to confirm it. */
-    CONFIRMED,
-    /** A split is idle, and may still get its part of a backfill. */
-    AWAITS_IDLE_SPLIT
-  }
-
+    long endMillis) {
   public static final long NOT_ENDED = Long.MAX_VALUE;
   public static final long NO_FIRST_JUMP = Long.MAX_VALUE;
   public static final long NO_TIMER_LIMIT = Long.MAX_VALUE;
@@ -51,28 +40,13 @@ public record Watermark(
   }
 
   public Watermark(long millis, boolean isIdle, long idleReadUpToNanos, long timerLimitMillis) {
-    this(
-        millis,
-        isIdle,
-        idleReadUpToNanos,
-        timerLimitMillis,
-        NO_FIRST_JUMP,
-        millis,
-        NOT_ENDED,
-        Backfill.NONE);
+    this(millis, isIdle, idleReadUpToNanos, timerLimitMillis, NO_FIRST_JUMP, millis, NOT_ENDED);
   }
 
   /** Returns the watermark of an active split whose first jump, to {@code millis}, is pending. */
-  public static Watermark ofFirstJump(long millis, boolean isBackfill) {
+  public static Watermark ofFirstJump(long millis) {
     return new Watermark(
-        Long.MIN_VALUE,
-        true,
-        NO_IDLE_SPLIT,
-        NO_TIMER_LIMIT,
-        millis,
-        Long.MIN_VALUE,
-        NOT_ENDED,
-        isBackfill ? Backfill.CONFIRMED : Backfill.NONE);
+        Long.MIN_VALUE, true, NO_IDLE_SPLIT, NO_TIMER_LIMIT, millis, Long.MIN_VALUE, NOT_ENDED);
   }
 
   /**
@@ -80,29 +54,7 @@ public record Watermark(
    */
   public static Watermark ofEndedSplit(long millis, long endMillis) {
     return new Watermark(
-        millis,
-        true,
-        NO_IDLE_SPLIT,
-        NO_TIMER_LIMIT,
-        NO_FIRST_JUMP,
-        millis,
-        endMillis,
-        Backfill.NONE);
-  }
-
-  /**
-   * Returns this watermark of an idle split, which keeps others' backfills from being confirmed.
-   */
-  public Watermark delayBackfills() {
-    return new Watermark(
-        millis,
-        isIdle,
-        idleReadUpToNanos,
-        timerLimitMillis,
-        firstJumpMillis,
-        eventMillis,
-        endMillis,
-        Backfill.AWAITS_IDLE_SPLIT);
+        millis, true, NO_IDLE_SPLIT, NO_TIMER_LIMIT, NO_FIRST_JUMP, millis, endMillis);
   }
 
   public boolean hasFirstJump() {
@@ -111,16 +63,14 @@ public record Watermark(
 
   /**
    * Follows the first jumps as far as the other splits' events have advanced. Otherwise, a series
-   * of new splits would stop event time. A confirmed backfill needs no other split's events. Call
-   * it once all input of a stage is merged.
+   * of new splits would stop event time. Call it once all input of a stage is merged.
    */
   public Watermark applyFirstJumps() {
     if (!hasFirstJump()) {
       return this;
     }
-    long limitMillis = backfill == Backfill.CONFIRMED && isIdle ? timerLimitMillis : eventMillis;
     return new Watermark(
-        Math.min(limitMillis, firstJumpMillis), false, idleReadUpToNanos, timerLimitMillis);
+        Math.min(eventMillis, firstJumpMillis), false, idleReadUpToNanos, timerLimitMillis);
   }
 
   /** Returns this watermark with a time of at most {@link #timerLimitMillis}. */
@@ -139,8 +89,7 @@ public record Watermark(
             timerLimitMillis,
             firstJumpMillis,
             Math.min(eventMillis, maxMillis),
-            endMillis,
-            backfill);
+            endMillis);
   }
 
   /** Returns this idle watermark, advanced to {@code newMillis} without an event. */
@@ -152,8 +101,7 @@ public record Watermark(
         timerLimitMillis,
         firstJumpMillis,
         eventMillis,
-        endMillis,
-        backfill);
+        endMillis);
   }
 
   /**
@@ -168,8 +116,7 @@ public record Watermark(
         Math.min(timerLimitMillis, other.timerLimitMillis),
         Math.min(firstJumpMillis, other.firstJumpMillis),
         mergeTimes(eventMillis, other, other.eventMillis),
-        Math.max(endMillis, other.endMillis),
-        backfill.compareTo(other.backfill) >= 0 ? backfill : other.backfill);
+        Math.max(endMillis, other.endMillis));
   }
 
   private long mergeTimes(long ownMillis, Watermark other, long otherMillis) {
@@ -188,7 +135,6 @@ public record Watermark(
             timerLimitMillis,
             firstJumpMillis,
             eventMillis,
-            endMillis,
-            backfill);
+            endMillis);
   }
 }

@@ -12,7 +12,9 @@ import io.keyflow.api.time.EventTime;
 import io.keyflow.api.time.LatePolicy;
 import io.keyflow.api.time.TimeDomain;
 import io.keyflow.api.window.Windows;
+import io.keyflow.testsupport.connector.SimulatedSource;
 import io.keyflow.worker.dataflow.CountingJob.Event;
+import io.keyflow.worker.memory.WorkerMemory;
 import java.time.Duration;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -57,7 +59,7 @@ class DataflowLatenessTest {
   }
 
   @Test
-  void followsABackfillEarlyOnlyOnceNoPartitionIsIdle() {
+  void waitsForABackfillThatReachesIdlePartitionsOneByOne() {
     cluster.source.addSplit();
     cluster.startJob(
         job -> countPunctualEvents(readEvents(job).withEventTime(EVENT_TIME)), 2, Map.of());
@@ -70,11 +72,35 @@ class DataflowLatenessTest {
       }
       cluster.advanceMillis(3000);
     }
+    cluster.advanceMillis(20_000);
 
     cluster.takeCheckpoint();
     assertThat(cluster.readCount(0, KEY)).isEqualTo(400);
     assertThat(cluster.saved.getClocks("punctual").getEventTimeMillis())
         .isEqualTo(startMillis + 19_900 - 101);
+  }
+
+  @Test
+  void trustsTheFirstJumpOfABackfillThatHasFilledTheState() {
+    cluster.startJob(
+        job -> countPunctualEvents(readEvents(job).withEventTime(EVENT_TIME)), 1, Map.of());
+    long startMillis = cluster.events.getWallMillis() - Duration.ofDays(2).toMillis();
+    cluster.source.appendRecord(0, formatEvent(startMillis));
+    cluster.advanceMillis(500);
+    cluster.takeCheckpoint();
+    cluster.workers.getFirst().memory.limits = WorkerMemory.ofStateCapacity(1).getLimits();
+    cluster.startAttempt(cluster.workers);
+    cluster.source.appendRecord(0, formatEvent(startMillis + 100));
+
+    cluster.advanceMillis(15_000);
+    cluster.takeCheckpoint();
+    assertThat(cluster.saved.getClocks("punctual").getEventTimeMillis()).isEqualTo(Long.MIN_VALUE);
+    cluster.advanceMillis(7000);
+    cluster.takeCheckpoint();
+
+    assertThat(cluster.readCount(0, KEY)).isEqualTo(1);
+    assertThat(cluster.saved.getClocks("punctual").getEventTimeMillis())
+        .isEqualTo(startMillis - 101);
   }
 
   @Test
@@ -271,28 +297,29 @@ class DataflowLatenessTest {
             context.emit(new Event(TestCluster.KEYS.getLast(), "", 0));
           }
         };
+    cluster.source.addSplit(); // It stays idle, which delays the watermark after an event.
     cluster.addSecondSource();
     cluster.startJob(
         job ->
             countPunctualEvents(
-                job.readJson("table", Event.class)
+                readEvents(job)
                     .withEventTime(EventTime.of(Event::time, Duration.ofSeconds(5)))
                     .keyBy(Event.class, Event::key)
                     .process("timers", delayedOutput)
-                    .mergeWith(readEvents(job).withEventTime(EVENT_TIME))),
+                    .mergeWith(job.readJson("table", Event.class).withEventTime(EVENT_TIME))),
         2,
         SETTINGS);
-    cluster.table.appendRecord(0, formatEvent(cluster.events.getWallMillis()));
-    appendEventEverySecond(22);
+    cluster.source.appendRecord(0, formatEvent(cluster.events.getWallMillis()));
+    appendEventEverySecond(cluster.table, 22);
     if (trigger.equals("held timer in a recovery")) {
       cluster.takeCheckpoint();
       cluster.startAttempt(cluster.workers.reversed());
-      appendEventEverySecond(1);
+      appendEventEverySecond(cluster.table, 1);
     }
 
     isFailing.set(false);
-    cluster.table.appendRecord(0, formatEvent(cluster.events.getWallMillis()));
-    appendEventEverySecond(25);
+    cluster.source.appendRecord(0, formatEvent(cluster.events.getWallMillis()));
+    appendEventEverySecond(cluster.table, 25);
 
     assertThat(cluster.readCount(1, TestCluster.KEYS.getLast())).isEqualTo(2);
   }
@@ -394,8 +421,12 @@ class DataflowLatenessTest {
   }
 
   private void appendEventEverySecond(int eventCount) {
+    appendEventEverySecond(cluster.source, eventCount);
+  }
+
+  private void appendEventEverySecond(SimulatedSource source, int eventCount) {
     for (int index = 0; index < eventCount; index++) {
-      cluster.source.appendRecord(0, formatEvent(cluster.events.getWallMillis()));
+      source.appendRecord(0, formatEvent(cluster.events.getWallMillis()));
       cluster.advanceMillis(1000);
     }
   }

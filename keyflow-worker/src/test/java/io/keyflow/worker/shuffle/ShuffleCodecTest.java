@@ -48,7 +48,7 @@ class ShuffleCodecTest {
                 -5,
                 11),
             new Progress(
-                new Watermark(12, false, -3, 13, 15, 11, 16, Watermark.Backfill.CONFIRMED),
+                new Watermark(12, false, -3, 13, 15, 11, 16),
                 true,
                 false,
                 -34,

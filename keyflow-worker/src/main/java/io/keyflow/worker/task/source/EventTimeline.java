@@ -11,7 +11,7 @@ import java.util.List;
  * timestamp more than {@code maxStepMillis} after its predecessors is a jump: the end of a gap in
  * the input, or a wrong clock. A later timestamp that returns to the time before the jump cancels
  * it. A jump that lasts for {@code jumpDelayNanos} is trusted, with all that followed it. The
- * split's first timestamp is a jump too, which a stage can follow sooner in a backfill.
+ * split's first timestamp is a jump too.
  *
  * <p>Invariants: the trusted time never decreases; {@code origins} ascends, and its first element
  * is the trusted time.
@@ -24,11 +24,6 @@ final class EventTimeline {
   /** Jumps that are closer together than this fraction of the delay share an entry. */
   private static final int ENTRIES_PER_DELAY = 16;
 
-  /** Each such number of old events divides the delay in which a backfill is confirmed. */
-  private static final int OLD_EVENTS_PER_DIVISOR = 5;
-
-  private static final int MAX_DELAY_DIVISOR = 20;
-
   private final long maxDisorderMillis;
   private final long maxStepMillis;
   private final long jumpDelayNanos;
@@ -40,7 +35,6 @@ final class EventTimeline {
   private int jumpCount;
   private long headMillis = NONE;
   private long readingNanos;
-  private long oldEventCount;
 
   EventTimeline(long maxDisorderMillis, long maxStepMillis, long jumpDelayNanos) {
     this.maxDisorderMillis = maxDisorderMillis;
@@ -74,22 +68,6 @@ final class EventTimeline {
       // An older timestamp is late whatever becomes of the jumps, so it is no evidence.
       cancelJumpsAfter(timestamp);
     }
-  }
-
-  /** Counts an event that is too old to be live input, as in a backfill. */
-  void countOldEvent() {
-    oldEventCount++;
-  }
-
-  /**
-   * Returns whether the first jump is pending, and has lasted for the part of the delay that its
-   * number of old events requires.
-   */
-  boolean isBackfillConfirmed() {
-    int divisor = Math.clamp(oldEventCount / OLD_EVENTS_PER_DIVISOR, 1, MAX_DELAY_DIVISOR);
-    return jumpCount > 0
-        && origins[0] == NONE
-        && readingNanos - jumpNanos[0] >= jumpDelayNanos / divisor;
   }
 
   /** Cancels all jumps, and raises the trusted time to {@code timestamp}. */
@@ -134,7 +112,7 @@ final class EventTimeline {
     }
   }
 
-  /** The first jump has its own entry, because a later one must not share its shorter delay. */
+  /** The first jump has its own entry, because a stage can follow it before the later ones. */
   private void addJump(long startReadingNanos) {
     if (jumpCount == 0
         || origins[jumpCount - 1] == NONE

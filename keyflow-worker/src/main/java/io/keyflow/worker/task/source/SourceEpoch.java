@@ -190,6 +190,12 @@ final class SourceEpoch<T> {
   void reportStalls() {
     long nowNanos = clock.getElapsedNanos();
     stalls.beginStep(nowNanos);
+    PauseRequest pause = output.getPauseRequest();
+    if ((pause == PauseRequest.NEW_INPUT || pause == PauseRequest.SOURCES)
+        && definition.node().eventTime() != null) {
+      splits.forEach(split -> split.addMemoryPause(nowNanos));
+      eventTime = computeEventTime();
+    }
     recordActivity();
     if (nowNanos - lastProgressNanos >= MAX_PROGRESS_INTERVAL_NANOS) {
       writeProgress();

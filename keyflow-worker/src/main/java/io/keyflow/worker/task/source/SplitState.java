@@ -177,6 +177,13 @@ final class SplitState {
     endCheckMillis = Math.max(0, clusterMillis);
   }
 
+  /** See {@link SplitWatermark#addMemoryPause}. */
+  void addMemoryPause(long nowNanos) {
+    if (watermark != null) {
+      watermark.addMemoryPause(nowNanos);
+    }
+  }
+
   /** Returns the greatest record timestamp so far, or {@code Long.MIN_VALUE}. */
   long getRecordTimeMillis() {
     return recordTimeMillis;

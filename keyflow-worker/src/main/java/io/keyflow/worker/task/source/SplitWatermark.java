@@ -35,12 +35,6 @@ final class SplitWatermark {
   /** A longer time between two signs of progress is not counted as reading time. */
   private static final long MAX_READING_GAP_NANOS = SECONDS.toNanos(1);
 
-  /**
-   * The reading time for which one event of a backlog counts. It is evidence against a jump as an
-   * event of live input is, but arrives much faster. The default delay ends after 10,000 events.
-   */
-  private static final long BACKLOG_EVENT_NANOS = MILLISECONDS.toNanos(2);
-
   /** Periods of half the jump delay: events in four of them span at least the whole delay. */
   private static final int LIVE_PERIOD_COUNT = 4;
 
@@ -133,10 +127,6 @@ final class SplitWatermark {
       }
     } else {
       liveEventExcess--;
-      timeline.countOldEvent();
-      if (readUpToNanos < sampleNanos - MAX_READING_GAP_NANOS) {
-        timeline.addReadingTime(BACKLOG_EVENT_NANOS);
-      }
     }
     boolean isAheadOfRecord =
         timestamp > recordTimestamp + maxSkewMillis && recordTimestamp >= MIN_RECORD_TIMESTAMP;
@@ -164,6 +154,15 @@ final class SplitWatermark {
     sampleNanos = nowNanos;
   }
 
+  /**
+   * Counts the time since the last progress towards the delay of jumps, while the input is paused
+   * for memory. Only the watermark may free the state that the pause waits for.
+   */
+  void addMemoryPause(long nowNanos) {
+    timeline.addReadingTime(Math.min(nowNanos - progressNanos, MAX_READING_GAP_NANOS));
+    progressNanos = nowNanos;
+  }
+
   Watermark getWatermark() {
     long millis = subtractDisorder(timeline.getTrustedMillis());
     long emptyNanos = getEmptyNanos();
@@ -177,23 +176,20 @@ final class SplitWatermark {
   /** Returns the watermark in the form that {@link Watermark#applyFirstJumps} needs. */
   Watermark getMergeableWatermark() {
     Watermark watermark = getWatermark();
-    if (watermark.isIdle()) {
-      return watermark.delayBackfills();
-    }
-    if (watermark.millis() != Long.MIN_VALUE) {
+    if (watermark.isIdle() || watermark.millis() != Long.MIN_VALUE) {
       return watermark;
     }
     // A file's header can precede its first event.
     long firstMillis = timeline.getNextTrustedMillis();
     return Watermark.ofFirstJump(
-        subtractDisorder(isUnsetOrInSeconds(firstMillis) ? timeline.getHeadMillis() : firstMillis),
-        timeline.isBackfillConfirmed());
+        subtractDisorder(isUnsetOrInSeconds(firstMillis) ? timeline.getHeadMillis() : firstMillis));
   }
 
   /** Returns the watermark of a split that has no further events. */
   Watermark getEndedWatermark() {
     return Watermark.ofEndedSplit(
-        subtractDisorder(timeline.getTrustedMillis()), Math.max(maxEventMillis, timeline.getHeadMillis()));
+        subtractDisorder(timeline.getTrustedMillis()),
+        Math.max(maxEventMillis, timeline.getHeadMillis()));
   }
 
   /** Continues from a checkpoint, or from the end of a replayed segment. */

@@ -72,22 +72,24 @@ class SplitWatermarkTest {
   }
 
   @Test
-  void givesABackfillAWatermarkAfterASecondDespiteWrongFirstAndLastRecords() {
+  void givesABackfillAWatermarkAfterTheJumpDelayDespiteWrongFirstAndLastRecords() {
     addEvent(BACKLOG_START + 47 * HOUR);
     for (int index = 0; index <= 100; index++) {
       addEvent(BACKLOG_START + index);
     }
     addEvent(BACKLOG_START + 47 * HOUR);
+    addEvent(BACKLOG_START + 100);
 
-    pollFor(1000, _ -> {});
+    pollFor(JUMP_DELAY, _ -> {});
 
     assertThat(split.getMergeableWatermark().applyFirstJumps().millis())
         .isEqualTo(BACKLOG_START + 100 - DISORDER - 1);
   }
 
-  @Test
-  void followsNoFewWrongRecordsThatPrecedeAPauseOfABackfill() {
-    for (int index = 0; index < 12; index++) {
+  @ParameterizedTest
+  @ValueSource(ints = {12, 50_000})
+  void followsNoWrongRecordsThatPrecedeAPauseOfABackfill(int recordCount) {
+    for (int index = 0; index < recordCount; index++) {
       addEvent(BACKLOG_START + HOUR + index);
     }
 
@@ -97,13 +99,16 @@ class SplitWatermarkTest {
   }
 
   @Test
-  void trailsTheGapsOfALargeBacklogByEventsAndNotByTime() {
-    long start = START - 100_000 * HOUR;
-    for (int index = 0; index < 50_000; index++) {
-      addEvent(start + index * HOUR);
+  void followsNoLongRunOfWrongRecordsInABacklog() {
+    for (int index = 0; index < 100_000; index++) {
+      boolean isWrong = index >= 30_000 && index < 80_000;
+      addEvent(BACKLOG_START + (isWrong ? 24 * HOUR : 0) + index);
+      assertThat(getWatermark()).isLessThan(BACKLOG_START);
     }
 
-    assertThat(getWatermark()).isBetween(start + 39_000 * HOUR, start + 41_000 * HOUR);
+    pollFor(JUMP_DELAY, _ -> {});
+
+    assertThat(getWatermark()).isEqualTo(BACKLOG_START + 99_999 - DISORDER - 1);
   }
 
   @Test
