@@ -94,14 +94,10 @@ final class InputMigration {
       long endOffset = previousById.getOrDefault(unread.getId(), unread).getNextOffset();
       if (endOffset > unread.getNextOffset()) {
         descriptions.add(
-            "source %s, split %s: offsets %d to %d are not read again, because the job no longer has that source"
-                .formatted(
-                    unread.getId().getSource(),
-                    unread.getId().getSplit(),
-                    unread.getNextOffset(),
-                    endOffset - 1));
+            RemovedSources.describeRange(unread.getId(), unread.getNextOffset(), endOffset));
       }
     }
+    descriptions.addAll(RemovedSources.describeLaterInput(previous, moved, sources));
     descriptions.addAll(
         describeDeletedSplits(previous, moved.getSplitsList(), discovered, sources));
     boolean isRebound = !match.describeReboundSources().isEmpty();
