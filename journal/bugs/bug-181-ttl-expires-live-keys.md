@@ -11,9 +11,11 @@ A full worker advanced its own source time, so that the TTL would end the pause 
 
 The forced source time is deleted. A barrier's source time no longer passes the arrival of any held item (`HeldKeyLimits`), nor a held source record.
 
+An independent tester (a model) then showed with `held_source_record_stops_ttl_job.py` that a held source record could fill the state, whose pause stopped its retries for good. Failed source records are now retried during a pause.
+
 ## Cost
 
-A job whose state is full, cannot move to the disk and has unread input stays paused until it gets more memory, even if its TTL would have freed enough. Status says so.
+A job whose state is full, cannot move to the disk and has unread input stays paused until it gets more memory, even if its TTL would have freed enough (`full-state-stops-ttl`). Status says so.
 Later stages keep their keys while an event is held before them, so their state grows until it is resolved.
 
 ## Tests

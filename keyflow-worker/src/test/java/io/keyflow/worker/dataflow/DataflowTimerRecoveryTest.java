@@ -377,6 +377,41 @@ class DataflowTimerRecoveryTest {
   }
 
   @Test
+  void retriesAHeldSourceRecordWhileTheStateIsFull() {
+    settings.put("source.max-held-size", "1MiB");
+    long deadline = startJobWithTimers();
+    injectFault("held record");
+    appendEvent(1, KEY, "delete", deadline);
+    for (int index = 0; index < 20; index++) {
+      appendEvent(1, OTHER_KEY, "other", 0);
+    }
+    runForSeconds(15);
+    setStateCapacity(1);
+    cluster.startAttempt(cluster.workers);
+    runForSeconds(TTL_SECONDS + 10);
+    assertThat(readTimeouts()).containsExactly(WITH_STATE, WITH_STATE);
+
+    removeFaults();
+    runForSeconds(70);
+
+    assertThat(readTimeouts()).containsExactly(0L, 0L);
+  }
+
+  @Test
+  @ExpectedFailure(bug = "full-state-stops-ttl", message = "Input is paused")
+  void resumesABacklogWhoseKeysTheTimeToLiveWouldRemove() {
+    startJobWithTimers();
+    setStateCapacity(1);
+    cluster.startAttempt(cluster.workers);
+    runForSeconds(6);
+    appendEvent(1, TestCluster.KEYS.get(2), "other", 0);
+
+    runForSeconds(2 * TTL_SECONDS);
+
+    assertThat(readTimeouts()).as(describeWaits()).containsExactly(0L, 0L);
+  }
+
+  @Test
   @ExpectedFailure(bug = "full-worker-fires-timers", message = "expected: 1L")
   void firesNoTimerBeforeAnEventThatWaitsForItsWorkersMemory() {
     long deadline = startJobWithTimers();

@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import io.keyflow.protocol.manifest.WatermarkProgress;
+import java.util.Arrays;
 import java.util.List;
 
 /**
@@ -24,6 +25,11 @@ final class EventTimeline {
   /** Jumps that are closer together than this fraction of the delay share an entry. */
   private static final int ENTRIES_PER_DELAY = 16;
 
+  // The events that must have followed a jump for a pause to end its delay.
+  private static final int MIN_FIRST_JUMP_EVENT_COUNT = 100;
+  private static final int EVENTS_PER_BLOCK = 1000;
+  private static final int MIN_JUMP_BLOCK_COUNT = 10;
+
   private final long maxDisorderMillis;
   private final long maxStepMillis;
   private final long jumpDelayNanos;
@@ -36,10 +42,21 @@ final class EventTimeline {
   private long headMillis = NONE;
   private long readingNanos;
 
+  /** The least head in each of the latest blocks of events, as a ring. */
+  private final long[] minHeadsByBlock = new long[MIN_JUMP_BLOCK_COUNT + 1];
+
+  private int blockIndex;
+  private int blockEventCount;
+  private long eventCount;
+
+  /** The time for which the input has been paused since the last event. */
+  private long pausedNanos;
+
   EventTimeline(long maxDisorderMillis, long maxStepMillis, long jumpDelayNanos) {
     this.maxDisorderMillis = maxDisorderMillis;
     this.maxStepMillis = maxStepMillis;
     this.jumpDelayNanos = jumpDelayNanos;
+    Arrays.fill(minHeadsByBlock, NONE);
   }
 
   /** Returns the greatest trusted timestamp, or {@link #NONE}. */
@@ -68,6 +85,30 @@ final class EventTimeline {
       // An older timestamp is late whatever becomes of the jumps, so it is no evidence.
       cancelJumpsAfter(timestamp);
     }
+    countEvent();
+  }
+
+  /**
+   * Adds time in which the input was paused for memory. It is no evidence, but only the watermark
+   * may free that memory. So a pause as long as the delay ends the jumps that many events have
+   * followed.
+   */
+  void addPausedTime(long durationNanos) {
+    pausedNanos += durationNanos;
+    if (pausedNanos < jumpDelayNanos) {
+      return;
+    }
+    long followedMillis = Arrays.stream(minHeadsByBlock).min().orElseThrow();
+    while (jumpCount > 0
+        && (origins[0] == NONE
+            ? eventCount >= MIN_FIRST_JUMP_EVENT_COUNT
+            : origins[0] < followedMillis)) {
+      if (origins[0] != NONE && getNextTrustedMillis() > followedMillis) {
+        origins[0] = followedMillis; // The entry may also stand for later jumps.
+      } else {
+        removeOldestJump();
+      }
+    }
   }
 
   /** Cancels all jumps, and raises the trusted time to {@code timestamp}. */
@@ -80,9 +121,7 @@ final class EventTimeline {
   void addReadingTime(long durationNanos) {
     readingNanos += durationNanos;
     while (jumpCount > 0 && readingNanos - jumpNanos[0] >= jumpDelayNanos) {
-      jumpCount--;
-      System.arraycopy(origins, 1, origins, 0, jumpCount);
-      System.arraycopy(jumpNanos, 1, jumpNanos, 0, jumpCount);
+      removeOldestJump();
     }
   }
 
@@ -101,6 +140,9 @@ final class EventTimeline {
       }
       headMillis = newHeadMillis;
     }
+    // No position has these counts, and a restored state can be full already.
+    Arrays.fill(minHeadsByBlock, headMillis);
+    eventCount = headMillis == NONE ? 0 : MIN_FIRST_JUMP_EVENT_COUNT;
   }
 
   void writeJumps(WatermarkProgress.Builder progress) {
@@ -120,6 +162,23 @@ final class EventTimeline {
       origins[jumpCount] = headMillis;
       jumpNanos[jumpCount++] = startReadingNanos;
     }
+  }
+
+  private void removeOldestJump() {
+    jumpCount--;
+    System.arraycopy(origins, 1, origins, 0, jumpCount);
+    System.arraycopy(jumpNanos, 1, jumpNanos, 0, jumpCount);
+  }
+
+  private void countEvent() {
+    pausedNanos = 0;
+    eventCount++;
+    if (++blockEventCount > EVENTS_PER_BLOCK) {
+      blockEventCount = 1;
+      blockIndex = (blockIndex + 1) % minHeadsByBlock.length;
+      minHeadsByBlock[blockIndex] = headMillis;
+    }
+    minHeadsByBlock[blockIndex] = Math.min(minHeadsByBlock[blockIndex], headMillis);
   }
 
   private void cancelJumpsAfter(long timestamp) {

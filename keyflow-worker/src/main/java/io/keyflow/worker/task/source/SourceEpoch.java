@@ -255,6 +255,9 @@ final class SourceEpoch<T> {
     flushOutput();
     retainedBatches.limitSize(epoch.memoryQuota().getMaxReplayBytes());
     retainedBatches.offerSegmentEnd(this::listPositions);
+    if (isRetryDueInPause()) {
+      return retryDueRecords();
+    }
     int[] activeIndexes = selectReplayingSplits();
     if (activeIndexes != null && activeIndexes.length == 0) {
       writeProgress();
@@ -294,9 +297,7 @@ final class SourceEpoch<T> {
       return Tasklet.WAIT_FOR_WAKE_UP;
     }
     if (isRetryDue) {
-      task.markBusy(clock.getElapsedNanos());
-      failures.retryDueRecords();
-      return Tasklet.RUN_AGAIN;
+      return retryDueRecords();
     }
     if (needsSeek) {
       activeSplitCount = newActiveSplitCount;
@@ -307,6 +308,24 @@ final class SourceEpoch<T> {
       needsSeek = false;
     }
     return pollReader(reader);
+  }
+
+  /** Timers and the TTL wait for failed records, and may be what ends the pause (L9). */
+  private boolean isRetryDueInPause() {
+    PauseRequest pause = output.getPauseRequest();
+    return pause != PauseRequest.NONE
+        && !pause.includesRequest(PauseRequest.RETRIES)
+        && failures.isRetryDue(clock.getElapsedNanos())
+        && output.hasCredit()
+        && !retainedBatches.hasPendingReplay()
+        && !poller.hasRunningJobs()
+        && definition.tables().areCurrent();
+  }
+
+  private long retryDueRecords() {
+    task.markBusy(clock.getElapsedNanos());
+    failures.retryDueRecords();
+    return Tasklet.RUN_AGAIN;
   }
 
   private SourceReader applyEndOffsets(SourceReader reader) {

@@ -1,6 +1,5 @@
 package io.keyflow.worker.task.source;
 
-import static java.util.concurrent.TimeUnit.DAYS;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
@@ -43,9 +42,6 @@ final class SplitWatermark {
   /** A shorter gap can be the time that a recovery has taken, which is not counted as silence. */
   private static final long MIN_BACKFILL_AGE_MILLIS = 120_000;
 
-  /** A time that is further in the future has a wrong unit, or stands for "never". */
-  private static final long MAX_END_AHEAD_MILLIS = DAYS.toMillis(366);
-
   /** Shorter durations are left out of positions, which keeps those of busy splits small. */
   private static final long MIN_STORED_DURATION_NANOS = MILLISECONDS.toNanos(100);
 
@@ -59,7 +55,7 @@ final class SplitWatermark {
   private final long periodNanos;
   private final EventTimeline timeline;
 
-  /** Unlike the timeline, it counts every plausible time, and never decreases. */
+  /** Unlike the timeline, it counts times ahead of their records, and never decreases. */
   private long maxEventMillis = EventTimeline.NONE;
 
   private boolean hasNewEvents;
@@ -94,13 +90,11 @@ final class SplitWatermark {
 
   /** Adds an event, in offset order. {@code recordTimestamp} is at most {@code wallMillis}. */
   void addEvent(long eventMillis, long recordTimestamp, long wallMillis) {
-    if (eventMillis > maxEventMillis && eventMillis <= wallMillis + MAX_END_AHEAD_MILLIS) {
-      maxEventMillis = eventMillis;
-    }
     long latestMillis = wallMillis + maxSkewMillis;
     if (eventMillis > latestMillis + maxDisorderMillis || eventMillis < -MAX_MAGNITUDE_MILLIS) {
       return;
     }
+    maxEventMillis = Math.max(maxEventMillis, eventMillis);
     // A clock that is slightly fast must not use up the disorder that other events are allowed.
     long timestamp = eventMillis > latestMillis ? wallMillis : eventMillis;
     long previousHeadMillis = timeline.getHeadMillis();
@@ -154,12 +148,9 @@ final class SplitWatermark {
     sampleNanos = nowNanos;
   }
 
-  /**
-   * Counts the time since the last progress towards the delay of jumps, while the input is paused
-   * for memory. Only the watermark may free the state that the pause waits for.
-   */
+  /** Records that the input has been paused for memory since the last progress. */
   void addMemoryPause(long nowNanos) {
-    timeline.addReadingTime(Math.min(nowNanos - progressNanos, MAX_READING_GAP_NANOS));
+    timeline.addPausedTime(Math.min(nowNanos - progressNanos, MAX_READING_GAP_NANOS));
     progressNanos = nowNanos;
   }
 

@@ -313,13 +313,46 @@ class SplitWatermarkTest {
   }
 
   @Test
-  void endsAtATimeThatIsAheadOfTheClocksButNotAtOneInAWrongUnit() {
+  void endsAtATimeThatIsAheadOfItsRecordButNotAtOneInTheFuture() {
     addEvent(BACKLOG_START + HOUR, BACKLOG_START, RecordTime.TRUE_TIME);
     assertThat(split.getEndedWatermark().endMillis()).isEqualTo(BACKLOG_START + HOUR);
 
     addEvent(START + 48 * HOUR);
     addEvent(START * 1000);
-    assertThat(split.getEndedWatermark().endMillis()).isEqualTo(START + 48 * HOUR);
+    assertThat(split.getEndedWatermark().endMillis()).isEqualTo(BACKLOG_START + HOUR);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 9000})
+  void trustsNoWrongRecordsThatPrecedeAPauseForMemory(int wrongCount) {
+    for (int index = 0; index < 3000 + wrongCount; index++) {
+      addEvent(BACKLOG_START + (index < 3000 ? 0 : 24 * HOUR) + index);
+    }
+
+    pauseFor(10 * JUMP_DELAY);
+
+    assertThat(getWatermark()).isEqualTo(BACKLOG_START + 2999 - DISORDER - 1);
+  }
+
+  @Test
+  void passesTheOlderGapsOfABacklogInAPauseForMemory() {
+    long start = START - 100_000 * HOUR;
+    for (int index = 0; index < 50_000; index++) {
+      addEvent(start + index * HOUR);
+    }
+
+    pauseFor(JUMP_DELAY - POLL_INTERVAL);
+    assertThat(getWatermark()).isEqualTo(Long.MIN_VALUE);
+    pauseFor(POLL_INTERVAL);
+
+    assertThat(getWatermark()).isBetween(start + 38_000 * HOUR, start + 40_000 * HOUR);
+  }
+
+  private void pauseFor(long durationMillis) {
+    for (long step = 0; step < durationMillis / POLL_INTERVAL; step++) {
+      elapsedMillis += POLL_INTERVAL;
+      split.addMemoryPause(MILLISECONDS.toNanos(elapsedMillis));
+    }
   }
 
   private void restoreSplit() {
