@@ -7,6 +7,7 @@ The documents also listed the loss of watermarks and rejected records (`import-d
 
 **Fix.** A line has the whole stored position where the offset does not suffice, the stages' watermarks, and a reference to the savepoint's rejected records, which the import copies or refuses by name.
 The import stores the positions beside the offsets, so a restore treats it like a savepoint with `--positions`. That needs no change of the coordinator, and the import has the format of feature level 1.
+With the reference every line has its stored position: an independent tester (a model) showed that a restore otherwise listed replayed records again, as `ambiguous`.
 Without the reference it claims nothing about rejected records, so a cluster's own stay replayable. [The options](../export-metadata.md) are in the journal.
 
 **Cost.** The lines of jobs with event time, bounds, held or rejected records or removed sources have further fields, and a removed source has lines of its own. `POST /v1/restore` refuses those lines.

@@ -4,7 +4,7 @@ Found by two independent testers (models): after `restore --empty`, after a rest
 
 **Cause.** The resolved offsets were only the first position, so a restore resolved them again. The leader did not remember that the topic had been absent.
 
-**Fix.** A position keeps its `start_offset`, which the leader copies from checkpoint to checkpoint, so workers of 0.3.0 and the state machine are unaffected.
+**Fix.** A position keeps its `start_offset`, which workers return with each checkpoint; those of 0.3.0 keep it as an unknown field.
 A restored state that lacks a source with the latest or committed offsets starts where the replaced state did. Any start that would skip input of the replaced state needs `--skip-missing-input`, also with `--empty`.
 A state whose job had the source, but no split yet, reads the later splits from their beginning.
 
@@ -12,7 +12,7 @@ A connector reports absent input with `MissingInputException`. The leader then w
 The object's name includes the source's URI, because the usual absent topic is a misspelled one, and the corrected one must start at its end.
 The first version wrote it before the cluster had its ID, so only the same leader knew of the wait. The real script passed, and the scenario with a restart did not.
 
-**Cost.** Up to 12 bytes in each such position. A source that 0.3.0 has started, or checkpointed as the leader, has no recorded start: such a restore is refused until the job has other starting offsets or the operator confirms it.
+**Cost.** Up to 12 bytes in each such position. A source that 0.3.0 has started has no recorded start: such a restore is refused until the job has other starting offsets or the operator confirms it.
 `inspect --positions` prints `details` for these positions.
 
 **Test.** `RestoredBoundsTest`, `InputRangeScenarioTest.checkpointsKeepTheResolvedStart` and `latestOffsetsOfAnAwaitedTopicAreItsBeginningOnTheNextLeader`. `InputRangeIT` expected the skip, and now expects the records.

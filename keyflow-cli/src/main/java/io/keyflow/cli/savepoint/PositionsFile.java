@@ -72,6 +72,8 @@ final class PositionsFile {
                 stage -> stage.getEventTimeMillis() != Long.MIN_VALUE || stage.hasInputEndMillis())
             .toList();
     Optional<RejectedRecordsLink> rejectedRecords = RejectedRecordsLink.findLink(manifest, uri);
+    // Only a stored position shows a restore that the state reflects the replayed records before
+    // it.
     List<PositionLine> lines = new ArrayList<>();
     offsets.forEach(
         (id, offset) -> {
@@ -81,7 +83,8 @@ final class PositionsFile {
                   new SplitOffset(id.getSource(), id.getSplit(), offset),
                   isRemoved,
                   Optional.ofNullable(stored.get(id))
-                      .filter(split -> isRemoved || needsDetails(split)),
+                      .filter(
+                          split -> isRemoved || rejectedRecords.isPresent() || needsDetails(split)),
                   watermarks,
                   rejectedRecords));
         });

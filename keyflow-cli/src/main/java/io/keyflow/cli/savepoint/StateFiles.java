@@ -214,6 +214,9 @@ final class StateFiles implements SavepointImport.KeyGroupSource {
 
   /** Returns the timestamp at which the key has the same age in the savepoint as in its line. */
   private long convertTimestamp(StateLine line) {
+    if (line.timestamp() == StateLine.NO_TIMESTAMP) {
+      return getJobTimeMillis();
+    }
     long lineJobMillis =
         line.jobTimeMillis() == StateLine.NO_JOB_TIME
             ? getDefaultJobMillis()

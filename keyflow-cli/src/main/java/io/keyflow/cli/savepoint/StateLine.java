@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
  * One verified line of an import: a key's states, or one of its timers.
  *
  * @param timerDomain null unless the line is a timer
- * @param timestamp that of the timer, or of the key's last change
+ * @param timestamp that of the timer, or of the key's last change, or {@link #NO_TIMESTAMP}
  * @param jobTimeMillis that of the exported savepoint, or {@link #NO_JOB_TIME}
  * @param elements for each value, list element and map entry: the index of its state in the stage,
  *     then the length and the bytes of any map key, and of the value
@@ -25,6 +25,7 @@ record StateLine(
     long jobTimeMillis,
     byte[] elements) {
   static final long NO_JOB_TIME = Long.MIN_VALUE;
+  static final long NO_TIMESTAMP = Long.MIN_VALUE;
 
   /** Where a line is in the input. */
   record Origin(int fileIndex, long lineNumber) implements Comparable<Origin> {

@@ -58,7 +58,7 @@ final class StateLineParser {
   private final IdentityHashMap<StateDescriptor, SortKeyFormat> sortKeyFormats =
       new IdentityHashMap<>();
 
-  /** {@code nowMillis} is the time of the last change of a key whose line has none. */
+  /** {@code nowMillis} limits the times of a line. */
   StateLineParser(List<StageNode<?>> stages, long nowMillis) {
     this.stages = stages;
     this.stageNames = stages.stream().map(StageNode::name).toList();
@@ -291,7 +291,7 @@ final class StateLineParser {
     byte @Nullable [] key;
     @Nullable TimeDomain timerDomain;
     long version = 1;
-    long timestamp = nowMillis;
+    long timestamp = StateLine.NO_TIMESTAMP;
     long jobTimeMillis = StateLine.NO_JOB_TIME;
     boolean areStatesSkipped;
     private boolean hasStates;
@@ -347,7 +347,7 @@ final class StateLineParser {
           checkTime("job_time", jobTimeMillis);
         }
       }
-      if (hasStates && stageNode.timeToLive() != null) {
+      if (hasUpdateTime && stageNode.timeToLive() != null) {
         checkTime("updated_at", timestamp);
       }
     }

@@ -50,6 +50,27 @@ class PositionsFileTest {
                     .replace("}", ",\"removed\":true,\"details\":\"GAc=\"}\n"));
   }
 
+  @Test
+  void keepsTheStoredPositionsOfASavepointThatHasRejectedRecords() throws IOException {
+    Manifest.Builder manifest = Manifest.newBuilder().setRejectedRecordCount(2);
+    manifest.getRejectedRecordsBuilder().setName("");
+    manifest.getJobBuilder().addSources("scans");
+    manifest
+        .getInputBuilder()
+        .addSplitsBuilder()
+        .setIdentity("topic")
+        .setNextOffset(7)
+        .getIdBuilder()
+        .setSource("scans")
+        .setSplit("scans-0");
+    Path file = directory.resolve("positions");
+    try (var output = Files.newOutputStream(file)) {
+      PositionsFile.writePositions(manifest.build(), "savepoint", output);
+    }
+
+    assertThat(PositionsFile.readInput(file.toString()).stored()).isEqualTo(manifest.getInput());
+  }
+
   @ParameterizedTest
   @ValueSource(strings = {"UTF-8", "UTF-16LE"})
   void readsAFileWithAByteOrderMarkCrlfAndBlankLines(String encoding) throws IOException {

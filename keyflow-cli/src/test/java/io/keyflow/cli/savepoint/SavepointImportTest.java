@@ -147,6 +147,19 @@ class SavepointImportTest {
   }
 
   @Test
+  void lineWithoutATimeDoesNotAgeTheOtherKeys() throws IOException {
+    importText(
+        """
+        {"stage":"s","key":"exported","updated_at":1700000000000,"states":{"log":["a"]}}
+        {"stage":"s","key":"added","states":{"log":["a"]}}""",
+        Long.MAX_VALUE);
+
+    assertThat(exportLines())
+        .hasSize(2)
+        .allMatch(line -> line.contains("\"updated_at\":1700000000000,\"job_time\":1700000000000"));
+  }
+
+  @Test
   void importsAMapThatNeedsSeveralTransactions() throws IOException {
     String line =
         IntStream.range(0, 25_000)

@@ -28,8 +28,7 @@ public final class InputPositions {
     Map<String, StageWatermark> watermarks = new TreeMap<>();
     ResubmissionPosition resubmission = previous.getResubmission();
     for (InputPosition part : parts) {
-      part.getSplitsList()
-          .forEach(split -> positions.merge(split.getId(), split, InputPositions::keepStartOffset));
+      positions.putAll(MetadataQueries.indexBySplit(part));
       if (part.hasResubmission()) {
         resubmission = part.getResubmission();
       }
@@ -42,12 +41,6 @@ public final class InputPositions {
         .addAllWatermarks(watermarks.values())
         .setResubmission(resubmission)
         .build();
-  }
-
-  private static SplitPosition keepStartOffset(SplitPosition earlier, SplitPosition later) {
-    return earlier.hasStartOffset() && isSameSplit(earlier, later)
-        ? later.toBuilder().setStartOffset(earlier.getStartOffset()).build()
-        : later;
   }
 
   /** Describes how the acknowledged splits differ from the assigned ones, if they do. */
