@@ -15,6 +15,9 @@ So did all partitions while the input was paused for memory or for held events. 
 - Each held key limits the time that its stage forwards (`HeldKeyLimits`), as a pending call already did. The limit is derived from the stored header and first event, so it survives a handoff without a change of the format. A held source record limits its split's time.
 - `TimerGate` always stays before the stage's own due timers. It no longer freezes the forwarded time while anything is blocked: without a timeout, a stage that always has some due event-time timer would never have advanced it. It now releases each input time when the timers up to that input's watermark have fired.
 
+A recovery used the barriers' source time to tell that input had passed all stages, so with `source.serve-while-behind: false` it would now have waited for a held key. Later stages count only the barrier's own delay.
+A first version also required the replay marker there, and an independent tester (a model) showed with `held_key_blocks_recovery.py` that this never arrives behind a timer that waits for a held key. It now requires that all splits are confirmed (`DataflowCatchUpTest.doesNotWaitForATimerBehindAHeldEvent`).
+
 ## Cost, and what remains
 
 An unreachable partition or an unresolved held event now stops the processing-time timers of the stages after it, as it already stopped their event time. Setting `source.max-timer-delay: 30s` restores a limit.

@@ -47,7 +47,8 @@ final class HeldKeyLimits {
       dueMillis = Math.min(dueMillis, Math.max(timer.timestamp(), Long.MIN_VALUE + 1) - 1);
     }
     removeKey(key);
-    var limit = new Limit(dueMillis, sourceTime, failureMillis, nextNumber++);
+    // Long.MIN_VALUE would tell later stages that some split has not been confirmed.
+    var limit = new Limit(Math.max(0, dueMillis), sourceTime, failureMillis, nextNumber++);
     limitsByKey.put(key, limit);
     dueLimits.add(limit);
     sourceTimes.addTime(sourceTime);

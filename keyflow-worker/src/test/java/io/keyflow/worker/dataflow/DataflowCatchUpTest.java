@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.keyflow.api.JobBuilder;
 import io.keyflow.api.Stage;
+import io.keyflow.api.time.TimeDomain;
 import io.keyflow.worker.dataflow.CountingJob.Event;
 import io.keyflow.worker.memory.MemoryLimits;
 import java.io.IOException;
@@ -166,6 +167,56 @@ class DataflowCatchUpTest {
         assertThat(worker.dataflow.getLagMillis()).isGreaterThan(5000);
       }
     }
+  }
+
+  /** The overdue timer keeps the second stage from finishing its replay. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void doesNotWaitForATimerBehindAHeldEvent(boolean isHeldInRecovery) {
+    try (var cluster = new TestCluster(1, 1)) {
+      cluster.startJob(
+          DataflowCatchUpTest::defineTimerJob, 2, Map.of("source.serve-while-behind", "false"));
+      String key = TestCluster.KEYS.getLast();
+      long timerMillis = cluster.events.getWallMillis() + 3000;
+      cluster.source.appendRecord(0, new Event(key, key, timerMillis).toJson());
+      cluster.advanceMillis(500);
+      cluster.takeCheckpoint();
+      appendEvent(cluster, 0);
+      cluster.advanceMillis(5000);
+      if (!isHeldInRecovery) {
+        cluster.takeCheckpoint();
+      }
+
+      cluster.startAttempt(cluster.workers.reversed());
+      cluster.advanceMillis(1000);
+      cluster.takeCheckpoint();
+
+      for (TestWorker worker : cluster.workers) {
+        assertThat(worker.dataflow.sampleCatchUp().isReplayed()).isFalse();
+        assertThat(worker.dataflow.sampleCatchUp().lagMillis()).isLessThan(700);
+      }
+    }
+  }
+
+  /** The first stage fails for the time 0, and the second has a timer at each event's time. */
+  private static void defineTimerJob(JobBuilder job) {
+    Stage<Event> timers =
+        CountingJob.readEvents(job)
+            .keyBy(Event.class, Event::key)
+            .<Event>process(
+                "first",
+                (event, context) -> {
+                  if (event.time() == 0) {
+                    throw new IllegalStateException("injected failure");
+                  }
+                  context.emit(event);
+                })
+            .keyBy(Event.class, Event::key)
+            .process(
+                "timers",
+                (event, context) ->
+                    context.registerTimer(TimeDomain.PROCESSING_TIME, event.time()));
+    CountingJob.countEvents("third", timers, Event::second);
   }
 
   /** Returns two workers that have applied events since their checkpoint. */

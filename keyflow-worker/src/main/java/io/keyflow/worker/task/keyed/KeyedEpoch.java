@@ -408,14 +408,20 @@ final class KeyedEpoch<O> {
 
   /**
    * A recovery does not wait for held keys, which hold back the source time of later stages. There,
-   * only the barrier's own delay counts, once the replay marker has arrived.
+   * only the barrier's own delay counts, once the input from before the epoch has arrived. The
+   * replay marker cannot tell that, because it follows the timers that wait for a held key.
    */
   private void recordBarrierLag(Barrier barrier, long jobMillis) {
+    if (asyncCalls.hasMarkedEvents()) {
+      return;
+    }
     if (!followsStage && barrier.sourceTimeMillis() != Long.MIN_VALUE) {
       // Source time trails the time up to which the input has been read by the validity of an end.
       statistics.setBarrierLagMillis(
           jobMillis - barrier.sourceTimeMillis() - SplitLag.END_VALIDITY_NANOS / 1_000_000);
-    } else if (followsStage && isInputReplayed && barrier.jobTimeMillis() != Long.MIN_VALUE) {
+    } else if (followsStage
+        && timerGate.isInputConfirmed()
+        && barrier.jobTimeMillis() != Long.MIN_VALUE) {
       statistics.setBarrierLagMillis(jobMillis - barrier.jobTimeMillis());
     }
   }

@@ -35,6 +35,11 @@ final class TimerGate {
     isOpen |= inputMillis >= openingMillis;
   }
 
+  /** Returns whether every split upstream has been read to an end that it had in this epoch. */
+  boolean isInputConfirmed() {
+    return inputMillis != Progress.UNKNOWN_TIME;
+  }
+
   /** Returns the time up to which timers are due. */
   long advanceDueMillis(long nowMillis) {
     if (inputMillis < nowMillis - MAX_OPEN_LAG_MILLIS) {
