@@ -2,11 +2,13 @@ package io.keyflow.checkpoint;
 
 import static java.util.Objects.requireNonNull;
 
+import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
 import java.util.NavigableMap;
 import java.util.OptionalLong;
 import java.util.TreeMap;
+import java.util.function.BinaryOperator;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
@@ -28,6 +30,9 @@ public final class ObjectNames {
 
   private static final Pattern CANCELLATION_NAME =
       Pattern.compile("(.*/)cancelled-([0-9]{1,18})-([0-9]{1,18})");
+
+  private static final BinaryOperator<String> SELECT_LATER_WRITER =
+      BinaryOperator.maxBy(Comparator.comparingLong(name -> parseAttempt(name).orElse(0)));
 
   private ObjectNames() {}
 
@@ -74,7 +79,7 @@ public final class ObjectNames {
   public static NavigableMap<Long, String> indexManifests(List<String> names) {
     NavigableMap<Long, String> namesById = new TreeMap<>();
     for (String name : names) {
-      parseManifestId(name).ifPresent(id -> namesById.put(id, name));
+      parseManifestId(name).ifPresent(id -> namesById.merge(id, name, SELECT_LATER_WRITER));
     }
     for (String name : names) {
       Matcher cancellation = CANCELLATION_NAME.matcher(name);

@@ -1,11 +1,16 @@
 package io.keyflow.checkpoint;
 
 import io.keyflow.api.connector.CheckpointStore;
+import io.keyflow.protocol.manifest.CheckpointObject;
 import io.keyflow.protocol.manifest.Manifest;
 import java.io.IOException;
 import java.nio.file.NoSuchFileException;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
+import java.util.TreeMap;
 
 /**
  * The layout of a savepoint: a store of its own, with one manifest and the objects that it lists.
@@ -40,17 +45,71 @@ public final class Savepoints {
   }
 
   /**
-   * Returns the name of a complete savepoint's manifest. A former leader can replace {@link
-   * #MANIFEST_NAME}, so that counts only if no {@link SavepointWriter} has written the savepoint.
+   * Returns the name of a complete savepoint's manifest. That is {@link #MANIFEST_NAME}, unless a
+   * former leader has replaced it with that of an earlier savepoint, whose objects were deleted.
+   *
+   * @throws IOException if a copy of an earlier savepoint can have replaced it instead
    */
   public static String findManifestName(CheckpointStore store) throws IOException {
     List<String> names = listOperationObjects(store);
-    return names.stream()
-        .filter(name -> name.endsWith(CLAIM_SUFFIX))
-        .map(name -> name.replace(CLAIM_SUFFIX, MANIFEST_SUFFIX))
-        .filter(names::contains)
-        .findFirst()
-        .orElse(MANIFEST_NAME);
+    var manifests = new ManifestStore(store);
+    Map<String, Manifest> claimedByName = new TreeMap<>();
+    for (String name : names) {
+      if (name.endsWith(MANIFEST_SUFFIX)
+          && names.contains(name.replace(MANIFEST_SUFFIX, CLAIM_SUFFIX))) {
+        claimedByName.put(name, manifests.readStoredManifest(name));
+      }
+    }
+    if (claimedByName.isEmpty()) {
+      return MANIFEST_NAME;
+    }
+    Manifest last = manifests.readStoredManifest(MANIFEST_NAME);
+    Map.Entry<String, Manifest> latest =
+        Collections.max(
+            claimedByName.entrySet(),
+            Comparator.comparingLong(entry -> entry.getValue().getCheckpointId()));
+    if (last.getCheckpointId() > latest.getValue().getCheckpointId()) {
+      return MANIFEST_NAME;
+    }
+    boolean isClaimed =
+        claimedByName.values().stream().anyMatch(claimed -> hasSameState(claimed, last));
+    boolean isSameCluster = last.getClusterId().equals(latest.getValue().getClusterId());
+    // Without state, only its rejected records can distinguish a manifest.
+    if (isClaimed && (last.getObjectsCount() > 0 || claimedByName.containsValue(last))) {
+      return MANIFEST_NAME;
+    }
+    if (lacksObjects(store, last) || (isSameCluster && last.getObjectsCount() == 0)) {
+      return latest.getKey();
+    }
+    if (!isSameCluster) {
+      return MANIFEST_NAME;
+    }
+    throw new IOException(
+        "%s has two savepoints: checkpoint %d in %s, and checkpoint %d in %s. To use the first, delete the files %s*%s. To use the second, copy its manifest to %3$s."
+            .formatted(
+                store,
+                last.getCheckpointId(),
+                MANIFEST_NAME,
+                latest.getValue().getCheckpointId(),
+                latest.getKey(),
+                OPERATION_PREFIX,
+                CLAIM_SUFFIX));
+  }
+
+  private static boolean hasSameState(Manifest left, Manifest right) {
+    return left.getCheckpointId() == right.getCheckpointId()
+        && left.getObjectsList().equals(right.getObjectsList());
+  }
+
+  private static boolean lacksObjects(CheckpointStore store, Manifest manifest) throws IOException {
+    try {
+      for (CheckpointObject object : manifest.getObjectsList()) {
+        var _ = store.getObjectSize(object.getName());
+      }
+      return false;
+    } catch (NoSuchFileException _) {
+      return true;
+    }
   }
 
   static List<String> listOperationObjects(CheckpointStore store) throws IOException {

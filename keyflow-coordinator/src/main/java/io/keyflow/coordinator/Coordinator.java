@@ -1,5 +1,7 @@
 package io.keyflow.coordinator;
 
+import static io.keyflow.protocol.CoordinatorConfigurations.listVoterNames;
+
 import io.keyflow.api.connector.AccessProbe;
 import io.keyflow.coordinator.config.CoordinatorConfig;
 import io.keyflow.coordinator.config.LoadedJobs;
@@ -160,7 +162,10 @@ public final class Coordinator implements CoordinatorOperations, LeadershipListe
             jobs.getConfiguredJob().store(),
             jobs.getConfiguredJob().location(),
             stateMachine::getMetadata,
-            () -> session == null && leaseGrantor.hasStarted(),
+            () ->
+                session == null
+                    && leaseGrantor.hasStarted()
+                    && listVoterNames(group.getConfiguration()).contains(group.getMemberName()),
             isReplaced -> leaseScheduler.execute(() -> leaseGrantor.setReplaced(isReplaced)))
         .scheduleCheck();
   }

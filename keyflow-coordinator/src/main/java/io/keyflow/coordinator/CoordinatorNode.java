@@ -71,6 +71,7 @@ public final class CoordinatorNode implements Closeable {
   private final NodeEnvironment environment;
   private final MetadataStateMachine stateMachine = new MetadataStateMachine();
   private final RefusedOutput refusedOutput = new RefusedOutput();
+  private final RecordedMembers recordedMembers;
   private final RatisLog log;
   private final Scheduler scheduler;
   private final List<HttpRoute> adminRoutes = new ArrayList<>();
@@ -85,8 +86,18 @@ public final class CoordinatorNode implements Closeable {
     this.environment = environment;
     config.security().getCredentials().ifPresent(TlsCredentials::checkCoordinatorRole);
     stateMachine.addListener(metadata -> environment.bindCluster(metadata.getClusterId()));
-    this.log = new RatisLog(config.createRaftConfig(), stateMachine, FatalErrors::haltProcess);
     this.scheduler = environment.createScheduler("status");
+    this.recordedMembers =
+        new RecordedMembers(
+            environment,
+            scheduler,
+            jobs.getConfiguredJob().store(),
+            jobs.getConfiguredJob().location(),
+            config.node().getAdvertisedAddress(),
+            stateMachine::getMetadata);
+    this.log =
+        new RatisLog(
+            config.createRaftConfig(), stateMachine, recordedMembers, FatalErrors::haltProcess);
   }
 
   /**
@@ -116,6 +127,11 @@ public final class CoordinatorNode implements Closeable {
                 environment);
     var node = new CoordinatorNode(config, environment, jobs);
     try {
+      node.recordedMembers.startLookups(
+          new RecordedMembers.Member(
+              () -> node.log.getGroup().getMemberName().isEmpty(),
+              node.log::isCaughtUp,
+              node.log::setDiscoveredSeeds));
       var coordinator =
           new Coordinator(
               coordinatorConfig,
@@ -137,14 +153,6 @@ public final class CoordinatorNode implements Closeable {
 
       node.isReady = coordinator::isReady;
       node.log.setLeadershipListener(coordinator);
-      new RecordedMembers(
-              environment,
-              node.scheduler,
-              deployment.store(),
-              config.node().getAdvertisedAddress(),
-              () -> node.log.getGroup().getMemberName().isEmpty(),
-              node.log::setDiscoveredSeeds)
-          .scheduleLookup();
       new LeaderWarmUp(coordinatorConfig, environment, deployment, coordinator::getMetadata)
           .start(node.scheduler);
       var metrics =

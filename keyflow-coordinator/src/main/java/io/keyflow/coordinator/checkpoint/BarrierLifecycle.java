@@ -393,7 +393,8 @@ final class BarrierLifecycle implements LeaderComponent {
           if (barrier.getPhase() == BarrierPhase.WRITING_MANIFEST) {
             long durationMillis = context.getMillisSince(barrier.getTriggerNanos());
             var command =
-                Manifests.createCompletion(manifest, Manifests.getName(manifest), durationMillis);
+                Manifests.createCompletion(
+                    manifest, manifestWriter.getManifestName(upload), durationMillis);
             command
                 .getCheckpointBuilder()
                 .setHasNearlyFullMember(MemoryPressure.hasNearlyFullMember(membership.getMembers()))

@@ -91,12 +91,24 @@ final class ManifestWriter {
           }
           Manifest merged = manifest.build();
           UploadCheck.verifyObjects(store, merged.getClusterId(), keptObjects);
-          storeManifest(Manifests.getName(merged), merged, baseName);
+          storeManifest(getManifestName(upload), merged, baseName);
           OwnerCheck.checkOwner(store, metadata);
           return merged;
         },
         onWritten,
         onFailure);
+  }
+
+  /**
+   * A former leader can still write the manifest of an upload that this one has adopted, with
+   * another parent. Adding the term gives each later writer a higher name of its own (C11).
+   */
+  String getManifestName(Upload upload) {
+    Manifest header = upload.getHeader();
+    return ObjectNames.getManifestName(
+        header.getClusterId(),
+        header.getCheckpointId(),
+        header.getAttempt() + (upload.isAdopted() ? context.getTerm() : 0));
   }
 
   /** Writes the manifest of the snapshot that was taken at the barrier of {@code entry}. */

@@ -148,6 +148,9 @@ final class MetadataTransitions {
     if (command.getDropsReflectedInput()) {
       next.setDroppedInputCheckpointId(checkpoint.getCheckpointId());
     }
+    if (command.getDiscardsUnpublishedOutput()) {
+      markPublished(MetadataQueries.getDurableCheckpointId(current).value());
+    }
     if (command.hasRemoveRecords()) {
       OutputTransitions.removeRecords(command.getRemoveRecords(), next.getOutputBuilder());
     }

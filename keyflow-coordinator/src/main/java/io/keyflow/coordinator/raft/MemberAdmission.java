@@ -1,5 +1,6 @@
 package io.keyflow.coordinator.raft;
 
+import io.keyflow.coordinator.log.ClusterRecord;
 import io.keyflow.protocol.NodeAddress;
 import io.keyflow.protocol.coordinators.CoordinatorReport;
 import io.keyflow.runtime.transport.ForeignPeerException;
@@ -27,15 +28,21 @@ final class MemberAdmission {
   private final KnownMembers members;
   private final StartupGate gate;
   private final ClusterIdentity identity;
+  private final ClusterRecord clusterRecord;
   private volatile Optional<String> waitReason = Optional.empty();
   private long lastWarningNanos = System.nanoTime();
 
   MemberAdmission(
-      RaftMemberConfig config, KnownMembers members, StartupGate gate, ClusterIdentity identity) {
+      RaftMemberConfig config,
+      KnownMembers members,
+      StartupGate gate,
+      ClusterIdentity identity,
+      ClusterRecord clusterRecord) {
     this.config = config;
     this.members = members;
     this.gate = gate;
     this.identity = identity;
+    this.clusterRecord = clusterRecord;
   }
 
   Optional<String> getWaitReason() {
@@ -73,6 +80,14 @@ final class MemberAdmission {
 
   private Optional<String> applyReplies(
       Map<NodeAddress, PeerReply> replies, CoordinatorReport localReport) throws IOException {
+    if (gate.isClosed()) {
+      Optional<String> recordedReason =
+          clusterRecord.findWaitReason(
+              identity.getClusterId(), !members.isBound(), members.getConfiguration());
+      if (recordedReason.isPresent()) {
+        return recordedReason;
+      }
+    }
     var poll =
         new StartupPoll(
             members.getConfiguration(),

@@ -79,6 +79,12 @@ final class PeerMonitor {
         .findFirst();
   }
 
+  /** Returns whether the latest reply from {@code address} was that of another cluster's node. */
+  boolean isForeign(NodeAddress address) {
+    Peer peer = peers.get(address);
+    return peer != null && peer.isForeign;
+  }
+
   /** Returns the replies from all addresses, including those of nodes that are no members. */
   Map<NodeAddress, PeerReply> getReplies() {
     return peers.values().stream()
@@ -104,6 +110,7 @@ final class PeerMonitor {
     private final Thread thread =
         requireNonNull(threadFactory.newThread(this::pollUntilInterrupted));
     private volatile PeerReply reply = PeerReply.PENDING;
+    private volatile boolean isForeign;
 
     Peer(NodeAddress address) {
       this.address = address;
@@ -114,7 +121,9 @@ final class PeerMonitor {
       while (!Thread.currentThread().isInterrupted()) {
         try {
           reply = pollOnce();
+          isForeign = false;
         } catch (StatusRuntimeException | ForeignPeerException e) {
+          isForeign |= e instanceof ForeignPeerException;
           reply = PeerReply.ofFailure(String.valueOf(Throwables.getRootCause(e).getMessage()));
         }
         LockSupport.parkNanos(

@@ -4,6 +4,7 @@ import static io.keyflow.protocol.CoordinatorConfigurations.findMember;
 import static io.keyflow.protocol.CoordinatorConfigurations.listMemberNames;
 import static java.util.Objects.requireNonNull;
 
+import io.keyflow.coordinator.log.ClusterRecord;
 import io.keyflow.coordinator.log.ReplicatedStateMachine;
 import io.keyflow.protocol.NodeAddress;
 import io.keyflow.protocol.coordinators.CoordinatorConfiguration;
@@ -86,6 +87,7 @@ final class RaftMember implements Closeable {
   RaftMember(
       RaftMemberConfig config,
       ReplicatedStateMachine state,
+      ClusterRecord clusterRecord,
       Function<LogDirectory, StateMachine> stateMachineFactory,
       Consumer<Throwable> fatalErrorHandler)
       throws IOException {
@@ -113,7 +115,7 @@ final class RaftMember implements Closeable {
       throw e;
     }
     this.peers = new PeerMonitor(config, members, gate, identity, disks, threadFactory);
-    this.admission = new MemberAdmission(config, members, gate, identity);
+    this.admission = new MemberAdmission(config, members, gate, identity, clusterRecord);
     startThread("raft-member", this::followConfiguration);
     startThread("raft-disk-probe", diskProbe);
     startThread("raft-election-prober", this::probeElections);

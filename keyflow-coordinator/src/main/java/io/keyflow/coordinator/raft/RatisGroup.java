@@ -90,9 +90,14 @@ final class RatisGroup implements CoordinatorGroup, AutoCloseable {
       return member.getViewService().createView();
     }
     return CompletableFuture.supplyAsync(
-        () ->
-            channels.callPeer(
-                NodeAddress.parse(getMember(name).getAddress()), ViewService::fetchView),
+        () -> {
+          NodeAddress address = NodeAddress.parse(getMember(name).getAddress());
+          if (member.getPeers().isForeign(address)) {
+            throw new IllegalStateException(
+                "The node at %s belongs to another cluster".formatted(address));
+          }
+          return channels.callPeer(address, ViewService::fetchView);
+        },
         callThreads);
   }
 

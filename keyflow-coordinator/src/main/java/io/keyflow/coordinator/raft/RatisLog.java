@@ -2,6 +2,7 @@ package io.keyflow.coordinator.raft;
 
 import static io.keyflow.protocol.CoordinatorConfigurations.findMember;
 
+import io.keyflow.coordinator.log.ClusterRecord;
 import io.keyflow.coordinator.log.CoordinatorGroup;
 import io.keyflow.coordinator.log.LeadershipListener;
 import io.keyflow.coordinator.log.ReplicatedLog;
@@ -98,6 +99,15 @@ public final class RatisLog implements ReplicatedLog, Closeable {
   /** Whether Ratis refused the latest write because a transfer of the leadership is pending. */
   private volatile boolean isTransferPending;
 
+  /** Starts a member that knows its cluster only from its disk and its peers. */
+  public RatisLog(
+      RaftMemberConfig config,
+      ReplicatedStateMachine stateMachine,
+      Consumer<Throwable> fatalErrorHandler)
+      throws IOException {
+    this(config, stateMachine, ClusterRecord.NONE, fatalErrorHandler);
+  }
+
   /**
    * Loads the latest snapshot into {@code stateMachine} and joins the group, without waiting for
    * the other members.
@@ -107,6 +117,7 @@ public final class RatisLog implements ReplicatedLog, Closeable {
   public RatisLog(
       RaftMemberConfig config,
       ReplicatedStateMachine stateMachine,
+      ClusterRecord clusterRecord,
       Consumer<Throwable> fatalErrorHandler)
       throws IOException {
     this.fatalErrorHandler = fatalErrorHandler;
@@ -115,6 +126,7 @@ public final class RatisLog implements ReplicatedLog, Closeable {
         new RaftMember(
             config,
             stateMachine,
+            clusterRecord,
             logDirectory ->
                 new RatisStateMachine(
                     stateMachine,
@@ -133,7 +145,7 @@ public final class RatisLog implements ReplicatedLog, Closeable {
     return group;
   }
 
-  /** Gives a node with an empty disk further addresses at which to look for its cluster. */
+  /** Gives a starting node further addresses at which to look for its cluster. */
   public void setDiscoveredSeeds(List<NodeAddress> addresses) {
     member.getMembers().setDiscoveredSeeds(addresses);
   }

@@ -19,6 +19,7 @@ import io.keyflow.coordinator.rejected.RejectedRecordEditor;
 import io.keyflow.coordinator.rejected.RepeatedRejections;
 import io.keyflow.coordinator.rejected.ReplacedState;
 import io.keyflow.coordinator.rejected.StoredRecords;
+import io.keyflow.protocol.level.FeatureLevels;
 import io.keyflow.protocol.manifest.CheckpointObject;
 import io.keyflow.protocol.manifest.InputPosition;
 import io.keyflow.protocol.manifest.Manifest;
@@ -120,6 +121,9 @@ final class StateImport implements CheckpointImporter {
   public void amendCompletion(CompleteCheckpoint.Builder completion) {
     removal.ifPresent(completion::setRemoveRecords);
     completion
+        .setDiscardsUnpublishedOutput(
+            restore.request().discardUnpublishedOutput()
+                && FeatureLevels.hasLevel(restore.metadata(), FeatureLevels.SECOND_LEVEL))
         .setDropsReflectedInput(dropsReflectedInput)
         .addAllReplacedOffsets(
             ReplacedPositions.listOffsets(replacedSplits, completion.getInput()));

@@ -114,6 +114,13 @@ final class StoreOwners {
     return name;
   }
 
+  /** Deletes the challenge {@code name}, and returns whether an owner had answered it. */
+  boolean withdrawChallenge(String name) throws IOException {
+    boolean isAnswered = !listChallenges().contains(name);
+    store.deleteObject(name);
+    return isAnswered;
+  }
+
   List<String> listChallenges() throws IOException {
     return listNames(CHALLENGE_PREFIX);
   }

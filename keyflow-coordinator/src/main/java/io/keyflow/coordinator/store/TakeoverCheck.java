@@ -24,8 +24,7 @@ import org.jspecify.annotations.Nullable;
  * <p>Thread ownership: thread-safe. Every method blocks.
  */
 public final class TakeoverCheck {
-  private static final Duration OBSERVATION_PERIOD =
-      StoreOwnership.RENEWAL_INTERVAL.multipliedBy(3);
+  static final Duration OBSERVATION_PERIOD = StoreOwnership.RENEWAL_INTERVAL.multipliedBy(3);
   private static final Duration MAX_AWAITED_CHECKPOINT_INTERVAL = Duration.ofMinutes(1);
 
   /** Lets time pass. */

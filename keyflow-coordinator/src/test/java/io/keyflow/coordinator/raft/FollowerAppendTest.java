@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
+import io.keyflow.coordinator.log.ClusterRecord;
 import io.keyflow.protocol.coordinators.CoordinatorConfiguration;
 import io.keyflow.protocol.coordinators.CoordinatorReport;
 import java.io.IOException;
@@ -67,7 +68,9 @@ class FollowerAppendTest extends RaftGroupFixture {
             return stateMachine.flush(logIndex);
           }
         };
-    member = new RaftMember(config, new TestMember(config), _ -> stallingStateMachine, _ -> {});
+    member =
+        new RaftMember(
+            config, new TestMember(config), ClusterRecord.NONE, _ -> stallingStateMachine, _ -> {});
     var report = CoordinatorReport.newBuilder().setProcessId(identity.getProcessId()).build();
     List<String> names =
         IntStream.rangeClosed(0, ADDED_INDEX)

@@ -1,6 +1,7 @@
 package io.keyflow.coordinator.raft;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import io.keyflow.routing.Endpoint;
@@ -8,9 +9,11 @@ import io.keyflow.testsupport.ExpectedFailure;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicReference;
 import org.apache.ratis.util.FileUtils;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
@@ -211,6 +214,7 @@ class MemberChangeTest extends MembershipFixture {
     awaitAllCommittedValues();
   }
 
+  /** Without the store, nothing shows it that the cluster has grown. */
   @Test
   @ExpectedFailure(bug = "former-sole-coordinator", message = "leads with an old disk")
   void founderWithALogFromWhenItWasTheOnlyMemberWaitsForItsPeers() throws IOException {
@@ -221,6 +225,38 @@ class MemberChangeTest extends MembershipFixture {
         .atMost(TIMEOUT)
         .failFast("The founder leads with an old disk", () -> founder.getLeaderTerm() > 0)
         .until(() -> founder.getLeaderTerm() == 0);
+  }
+
+  @Test
+  void founderWithAnEmptyDiskLeadsOnlyIfItsRecordAllowsItAndIsThenNoPeer() throws IOException {
+    startCluster(1);
+    TestMember founder = members.getFirst();
+    addMember();
+    addMember();
+    appendValues(5);
+    stopMembers();
+    FileUtils.deleteFully(founder.getDirectory());
+    var waitReason = new AtomicReference<>(Optional.of("The recorded cluster runs"));
+    founder.setClusterRecord((_, _, _) -> waitReason.get());
+    founder.startMember();
+    awaitWaitReason(founder, "The recorded cluster runs");
+    assertThat(founder.getLeaderTerm()).isZero();
+
+    waitReason.set(Optional.empty());
+    await().atMost(TIMEOUT).until(() -> founder.tryAppend("cluster-b"));
+    founder
+        .getLog()
+        .getGroup()
+        .setViewSupplier(() -> CompletableFuture.completedFuture(new byte[1]));
+    members.get(1).startMember();
+    members.get(2).startMember();
+    await()
+        .atMost(TIMEOUT)
+        .untilAsserted(
+            () ->
+                assertThatThrownBy(
+                        members.get(1).getLog().getGroup().fetchView(getName(founder))::join)
+                    .hasMessageContaining("belongs to another cluster"));
   }
 
   @Test

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
+import io.keyflow.coordinator.log.ClusterRecord;
 import io.keyflow.coordinator.log.ReplicatedLog;
 import io.keyflow.routing.Endpoint;
 import io.keyflow.testsupport.runtime.SilentConnections;
@@ -355,6 +356,7 @@ class RatisLogTest extends RaftGroupFixture {
         new RaftMember(
             config,
             new TestMember(config),
+            ClusterRecord.NONE,
             logDirectory ->
                 new RatisStateMachine(
                     new TestMember(config), new byte[0], logDirectory, () -> {}, _ -> {}),

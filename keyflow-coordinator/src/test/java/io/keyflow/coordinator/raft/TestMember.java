@@ -3,6 +3,7 @@ package io.keyflow.coordinator.raft;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.keyflow.coordinator.log.ClusterRecord;
 import io.keyflow.coordinator.log.LeadershipListener;
 import io.keyflow.coordinator.log.ReplicatedStateMachine;
 import io.keyflow.protocol.coordinators.CoordinatorConfiguration;
@@ -23,6 +24,7 @@ final class TestMember implements ReplicatedStateMachine, LeadershipListener {
   private final Set<String> values = ConcurrentHashMap.newKeySet();
   private final List<Throwable> fatalErrors = new CopyOnWriteArrayList<>();
   private RaftMemberConfig config;
+  private ClusterRecord clusterRecord = ClusterRecord.NONE;
   private volatile CoordinatorConfiguration configuration =
       CoordinatorConfiguration.getDefaultInstance();
   private volatile RatisLog log;
@@ -33,6 +35,11 @@ final class TestMember implements ReplicatedStateMachine, LeadershipListener {
     this.config = config;
   }
 
+  /** Applies from the next start on. */
+  void setClusterRecord(ClusterRecord clusterRecord) {
+    this.clusterRecord = clusterRecord;
+  }
+
   void startMember() throws IOException {
     startMember(config);
   }
@@ -41,7 +48,7 @@ final class TestMember implements ReplicatedStateMachine, LeadershipListener {
     config = newConfig;
     restoreSnapshot(new byte[0]);
     leaderTerm = 0;
-    log = new RatisLog(config, this, fatalErrors::add);
+    log = new RatisLog(config, this, clusterRecord, fatalErrors::add);
     log.setLeadershipListener(this);
   }
 

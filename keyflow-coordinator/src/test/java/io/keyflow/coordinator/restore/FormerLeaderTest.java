@@ -14,6 +14,7 @@ import io.keyflow.coordinator.rejected.Removal;
 import io.keyflow.protocol.metadata.ClusterMetadata;
 import io.keyflow.testsupport.connector.SimulatedStore;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Predicate;
@@ -210,6 +211,62 @@ class FormerLeaderTest extends RestoreScenario {
     cluster.restoreState(LATEST);
 
     assertThat(cluster.getMetadata().getInput().getSplits(0).getNextOffset()).isEqualTo(20);
+  }
+
+  @Test
+  void restoreDiscardsOutputInTheEntryThatCommitsIt() throws IOException {
+    services.sinkOutage.activate();
+    cluster.completeCheckpoint(10, "alerts", "a");
+    var request = new RestoreRequest(null, null, false, false, true, null);
+    List<ClusterMetadata> committedStates = new ArrayList<>();
+    cluster.addMetadataListener(committedStates::add);
+
+    long checkpointId = cluster.restoreState(request).checkpointId();
+
+    assertThat(committedStates)
+        .filteredOn(state -> MetadataQueries.getDurableCheckpointId(state).value() == checkpointId)
+        .isNotEmpty()
+        .allMatch(state -> MetadataQueries.getUnpublishedCheckpoints(state).isEmpty());
+  }
+
+  @ParameterizedTest
+  @CsvSource({"10,20", "20,10"})
+  void savepointThatIsCopiedOverAnotherReplacesIt(long firstOffset, long lastOffset)
+      throws Exception {
+    writeSavepointsAtOffsets();
+    copySavepoint(firstOffset, _ -> true);
+    copySavepoint(lastOffset, _ -> true);
+
+    cluster.restoreState(requestSavepoint("copy", false));
+
+    assertThat(cluster.getMetadata().getInput().getSplits(0).getNextOffset()).isEqualTo(lastOffset);
+  }
+
+  /** A former leader of that release and a copy leave the same objects. */
+  @Test
+  void earlierSavepointOfRelease030BesideALaterOneIsRefused() throws Exception {
+    writeSavepointsAtOffsets();
+    copySavepoint(20, _ -> true);
+    copySavepoint(10, name -> !name.startsWith("savepoint-"));
+
+    assertThatThrownBy(() -> cluster.restoreState(requestSavepoint("copy", false)))
+        .hasMessageContaining("has two savepoints");
+  }
+
+  private void writeSavepointsAtOffsets() throws Exception {
+    for (long offset : List.of(10L, 20L)) {
+      cluster.completeCheckpoint(offset, "alerts");
+      cluster.writeSavepoint("savepoint" + offset);
+    }
+  }
+
+  private void copySavepoint(long offset, Predicate<String> isCopied) throws IOException {
+    SimulatedStore source = services.getStore("savepoint" + offset);
+    for (String name : source.getObjectNames()) {
+      if (isCopied.test(name)) {
+        services.getStore("copy").writeObject(name, source.readObject(name));
+      }
+    }
   }
 
   /** Runs {@code successor} after the first write of a matching name to the store {@code uri}. */

@@ -68,6 +68,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.function.ToLongFunction;
 import java.util.stream.IntStream;
@@ -316,6 +317,10 @@ final class RestoreFixture implements ReplicatedLog, CoordinatorGroup {
 
   ClusterMetadata getMetadata() {
     return stateMachine.getMetadata();
+  }
+
+  void addMetadataListener(Consumer<ClusterMetadata> listener) {
+    stateMachine.addListener(listener);
   }
 
   void startNextTerm() {

@@ -3,12 +3,14 @@ package io.keyflow.coordinator.restore;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.keyflow.checkpoint.ManifestStore;
+import io.keyflow.checkpoint.ObjectNames;
 import io.keyflow.checkpoint.Savepoints;
 import io.keyflow.coordinator.metadata.MetadataQueries;
 import io.keyflow.coordinator.rejected.RecordSelection;
 import io.keyflow.coordinator.rejected.RejectedRecordEditor;
 import io.keyflow.protocol.manifest.SplitPosition;
 import io.keyflow.protocol.metadata.ClusterMetadata;
+import io.keyflow.testsupport.connector.SimulatedStore;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -20,6 +22,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.SplittableRandom;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -81,6 +85,21 @@ class RestoredRecordsModelTest {
     }
   }
 
+  /** C11. A leader pauses in a restore, and continues after its successor has made another. */
+  @ParameterizedTest
+  @MethodSource("listFormerLeaderSeeds")
+  void keepsEachEventOnceWhileFormerLeadersWrite(int seed) throws Exception {
+    var run = new Run(seed);
+    run.hasFormerLeaders = true;
+    for (int step = 0; step < STEP_COUNT; step++) {
+      run.performStep();
+    }
+  }
+
+  static IntStream listFormerLeaderSeeds() {
+    return IntStream.range(0, Integer.getInteger("keyflow.restore-model.seed-count", 40));
+  }
+
   private static final class Run {
     private final RandomGenerator random;
     private final RestoreFixture.Services services = new RestoreFixture.Services();
@@ -100,6 +119,11 @@ class RestoredRecordsModelTest {
     private RestoreFixture cluster;
     private int nameCount;
     private boolean hasMirrors;
+    private boolean hasFormerLeaders;
+    private boolean hasLeaderPaused;
+
+    /** A repeated restore without the log must name the cluster, because its record is gone. */
+    private @Nullable String takeOverId;
 
     /** By topic ID, the difference between its offsets and those of the first topic. */
     private final Map<String, Integer> offsetShifts = new HashMap<>();
@@ -126,13 +150,19 @@ class RestoredRecordsModelTest {
         default -> {
           isRestore = true;
           dropSplitAtRandom();
+          hasLeaderPaused = false;
           restoreState();
-          while (random.nextInt(4) == 0) {
+          while (!hasLeaderPaused && random.nextInt(4) == 0) {
             pendingIds.removeAll(job.getDurableState(cluster).readIds());
             restoreState();
           }
+          isRestore = !hasLeaderPaused;
         }
       }
+      finishStep(isRestore);
+    }
+
+    private void finishStep(boolean isRestore) throws IOException {
       cluster.runForSeconds(1); // Discovers the new splits.
       // A state cannot tell the input that it has skipped from the input that it has applied.
       Set<Integer> requiredIds = new HashSet<>(pendingIds);
@@ -290,6 +320,52 @@ class RestoredRecordsModelTest {
         cluster.process.killProcess();
         cluster = startCluster(RestoreScenario.EMPTY_LOG);
       }
+      if (hasFormerLeaders && random.nextBoolean()) {
+        pauseLeaderAfterWrites(1 + random.nextInt(2), latestName);
+      }
+      try {
+        restoreRandomState(latestName);
+      } catch (CompletionException e) {
+        assertThat(hasLeaderPaused).as("whether a pause explains %s", e).isTrue();
+      }
+      services.getStore("store").setWriteListener(_ -> {});
+    }
+
+    private void pauseLeaderAfterWrites(int writeCount, String latestName) {
+      SimulatedStore store = services.getStore("store");
+      var remainingCount = new AtomicInteger(writeCount);
+      store.setWriteListener(
+          name -> {
+            if (cluster.getMetadata().getPendingCheckpointId() != 0
+                && !name.startsWith("owners/")
+                && remainingCount.decrementAndGet() == 0) {
+              store.setWriteListener(_ -> {});
+              trace.append("the leader pauses after %s\n".formatted(name));
+              try {
+                runSuccessor(latestName);
+              } catch (IOException e) {
+                throw new AssertionError(trace.toString(), e);
+              }
+              trace.append("the former leader continues\n");
+              hasLeaderPaused = true;
+            }
+          });
+    }
+
+    private void runSuccessor(String latestName) throws IOException {
+      cluster.startNextTerm();
+      takeOverId =
+          cluster.getMetadata().getCheckpointsCount() == 0
+              ? ObjectNames.parseClusterId(latestName)
+              : null;
+      restoreRandomState(latestName);
+      takeOverId = null;
+      finishStep(true);
+      sendEvents();
+      finishStep(false);
+    }
+
+    private void restoreRandomState(String latestName) throws IOException {
       int choice = random.nextInt(5);
       var retained = cluster.getMetadata().getCheckpointsList();
       Long checkpointId =
@@ -310,7 +386,7 @@ class RestoredRecordsModelTest {
       RestoreResult result =
           cluster.restoreState(
               choice == 0
-                  ? new RestoreRequest(null, null, true, true, false, null)
+                  ? new RestoreRequest(null, null, true, true, false, takeOverId)
                   : createRequest(uri, checkpointId, manifestName));
       trace.append(
           "restore %s as %d, skipping %d\n"
@@ -346,7 +422,7 @@ class RestoredRecordsModelTest {
           false,
           true,
           false,
-          null,
+          takeOverId,
           isTopicChanged && hasMirrors ? offsets : null,
           isTopicChanged && !hasMirrors ? RestoreRequest.EARLIEST : null,
           null);

@@ -3,16 +3,22 @@ package io.keyflow.tests.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.keyflow.checkpoint.ManifestStore;
 import io.keyflow.checkpoint.ObjectNames;
+import io.keyflow.coordinator.metadata.MetadataQueries;
 import io.keyflow.coordinator.operation.CoordinatorOperations;
 import io.keyflow.coordinator.status.ClusterStatus;
 import io.keyflow.coordinator.status.WaitReason;
 import io.keyflow.coordinator.store.TakeoverCheck;
 import io.keyflow.protocol.control.HeldEventsRequest;
+import io.keyflow.protocol.metadata.MetadataCommand;
 import io.keyflow.protocol.ownership.ClusterLocation;
 import io.keyflow.tests.simulation.cluster.SimulatedCoordinator;
+import io.keyflow.tests.simulation.cluster.SimulatedMemberOperator;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 
 /** The store is taken over, fills up or fails during a command. */
@@ -80,6 +86,58 @@ class StoreFaultScenarioTest extends SimulationScenario {
     cluster.getStore().getObjectNames().remove(SUCCESSOR_RECORD);
     runForSeconds(4);
     assertThat(cluster.isServing()).isTrue();
+  }
+
+  @Test
+  void removedCoordinatorAnswersNoChallenge() throws IOException {
+    startCluster(3);
+    SimulatedCoordinator removed = cluster.getFollowers().getFirst();
+    removed.startOwnerMonitor();
+    new SimulatedMemberOperator(cluster).removeCoordinator(removed.getProcess().getHost());
+    runForSeconds(5);
+    List.copyOf(cluster.getCoordinators()).stream()
+        .filter(coordinator -> !coordinator.equals(removed))
+        .forEach(coordinator -> coordinator.getProcess().killProcess());
+    String challenge = ObjectNames.PROBE_PREFIX + "takeover-1";
+    cluster.getStore().writeObject(challenge, new byte[0]);
+
+    runForSeconds(10);
+
+    assertThat(cluster.getStore().getObjectNames()).contains(challenge);
+  }
+
+  /** C11. */
+  @Test
+  void leaderThatAdoptsAnEntryWritesItsManifestUnderAnotherName() throws IOException {
+    startCluster(3);
+    var leader = cluster.getLeader().getProcess();
+    List<String> names = new ArrayList<>();
+    cluster
+        .getStore()
+        .setWriteListener(
+            name -> {
+              if (name.endsWith(".manifest")) {
+                names.add(name);
+              }
+            });
+    cluster
+        .getConsensus()
+        .delayCommands(MetadataCommand.BodyCase.COMPLETE_CHECKPOINT, Duration.ofSeconds(1));
+    driver.waitUntil(
+        () -> "a manifest of a replicated checkpoint",
+        () ->
+            !names.isEmpty()
+                && cluster.getMetadata().getReplicatedCheckpoint().getCheckpointId()
+                    >= cluster.getMetadata().getPendingCheckpointId());
+    long pendingId = cluster.getMetadata().getPendingCheckpointId();
+
+    leader.killProcess();
+    driver.waitUntil(() -> "a durable checkpoint", () -> getLatestCheckpointId() >= pendingId);
+
+    assertThat(getLatestCheckpointId()).as("the adopted checkpoint").isEqualTo(pendingId);
+    assertThat(names).hasSize(2).doesNotHaveDuplicates();
+    assertThat(new ManifestStore(cluster.getStore()).findManifestName(null))
+        .isEqualTo(MetadataQueries.getDurableCheckpoint(cluster.getMetadata()).getManifestName());
   }
 
   @Test
