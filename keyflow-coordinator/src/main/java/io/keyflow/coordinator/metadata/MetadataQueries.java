@@ -1,6 +1,7 @@
 package io.keyflow.coordinator.metadata;
 
 import io.keyflow.protocol.assignment.AssignmentUpdates;
+import io.keyflow.protocol.assignment.SplitTimes;
 import io.keyflow.protocol.control.CheckpointReference;
 import io.keyflow.protocol.control.WorkerDescriptor;
 import io.keyflow.protocol.id.AttemptId;
@@ -149,12 +150,7 @@ public final class MetadataQueries {
             : metadata.getInput();
     return input.getSplitsList().stream()
         .filter(split -> metadata.getJob().getSourcesList().contains(split.getId().getSource()))
-        .filter(split -> split.hasReadUpToMillis() || split.hasUnreadSinceMillis())
-        .mapToLong(
-            split ->
-                split.hasReadUpToMillis()
-                    ? split.getReadUpToMillis()
-                    : split.getUnreadSinceMillis())
+        .mapToLong(SplitTimes::getReadUpToMillis)
         .reduce(
             metadata.getCheckpointsCount() == 0
                 ? Long.MAX_VALUE

@@ -124,6 +124,7 @@ public final class JobTime {
     }
     return merged
         .setHasDelayedCalls(left.getHasDelayedCalls() || right.getHasDelayedCalls())
+        .setAwaitsCalls(left.getAwaitsCalls() || right.getAwaitsCalls())
         .setAwaitsInputEnd(left.getAwaitsInputEnd() || right.getAwaitsInputEnd())
         .build();
   }

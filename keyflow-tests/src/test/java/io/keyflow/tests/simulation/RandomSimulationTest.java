@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.keyflow.tests.simulation.check.DeploymentChecker;
 import io.keyflow.tests.simulation.check.ReplicationCase;
 import io.keyflow.tests.simulation.check.TimeChecker;
-import io.keyflow.testsupport.ExpectedFailure;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -110,7 +109,6 @@ class RandomSimulationTest {
 
   @ParameterizedTest
   @ValueSource(ints = {728_517, 1_000_711_059})
-  @ExpectedFailure(bug = "lag-after-handoff", message = "is staler than its lag")
   void includesAnEarlierStagesHeldKeysInTheLagAtAHandoff(int seed) {
     assertThat(listFailures(seed)).isEmpty();
   }

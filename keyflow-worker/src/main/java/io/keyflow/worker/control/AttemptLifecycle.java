@@ -167,6 +167,18 @@ final class AttemptLifecycle {
     }
   }
 
+  long getElapsedNanos() {
+    return environment.getClock().getElapsedNanos();
+  }
+
+  long computeLagMillis(long readUpToNanos) {
+    return serving.computeLagMillis(readUpToNanos);
+  }
+
+  void limitRestoredReadUpTo(long timeNanos) {
+    serving.limitRestoredReadUpTo(timeNanos);
+  }
+
   void setArrivingKeyGroups(BitSet keyGroups) {
     serving.setArrivingKeyGroups(keyGroups);
   }

@@ -26,6 +26,11 @@ import java.util.List;
  * <p>Thread ownership: the control thread.
  */
 final class AttemptRunner {
+  /**
+   * Unless completed checkpoints were lost, later stages wait this long for repeated calls (R2).
+   */
+  private static final Duration MAX_CALL_WAIT = Duration.ofSeconds(5);
+
   /** A shorter replay is no reason for the status to name a partition. */
   private static final long ORDINARY_REPLAY_NANOS = 2_000_000_000;
 
@@ -122,6 +127,10 @@ final class AttemptRunner {
         Math.min(
             clock.convertToElapsedNanos(plan.getReadUpToMillis()),
             progress.startNanos - settings.source().catchUpLag().toNanos()));
+    serving.setCallWaitEndNanos(
+        plan.getHasCatchUpOffsets() || !settings.source().serveWhileBehind()
+            ? Long.MAX_VALUE
+            : progress.startNanos + MAX_CALL_WAIT.toNanos());
     // Another job can change any key when it processes the input again.
     if (servesUnchangedKeys(plan) && !jobChange.startsPreparedJob() && progress.workerIndex >= 0) {
       serving.startServingUnchangedKeys(progress.attempt.value(), progress.ownedKeyGroups);

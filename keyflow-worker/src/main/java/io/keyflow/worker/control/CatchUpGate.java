@@ -10,14 +10,18 @@ import java.time.Duration;
  * if it has finished its replay and has a lag under {@code source.catch-up-lag}. The replay's
  * timers, and with {@code source.serve-while-behind} also the lag, are awaited for only {@link
  * #TIMEOUT}, from when every member has its state and the replay has reached any catch-up offsets.
- * Those offsets have no timeout. A deployment answers no key early (R4), so with that setting it
- * awaits only the replay, and no backlog.
+ * Those offsets have no timeout, and a watermark that waits for idle splits has a longer one. A
+ * deployment answers no key early (R4), so with that setting it awaits only the replay, and no
+ * backlog.
  *
  * <p>Thread ownership: the control thread.
  */
 final class CatchUpGate {
 
   private static final Duration TIMEOUT = Duration.ofSeconds(1);
+
+  /** Such a watermark is admitted about a second after its arrival (K7). */
+  private static final Duration WATERMARK_TIMEOUT = Duration.ofSeconds(3);
 
   /** For the timeouts, and for a lag that decreases gradually. */
   private static final Duration CHECK_INTERVAL = Duration.ofMillis(20);
@@ -105,6 +109,10 @@ final class CatchUpGate {
   }
 
   private boolean hasTimedOutSince(long startNanos) {
-    return clock.getElapsedNanos() - TIMEOUT.toNanos() >= Math.max(startNanos, jobRestoredNanos);
+    long nowNanos = clock.getElapsedNanos();
+    long waitStartNanos = Math.max(startNanos, jobRestoredNanos);
+    return nowNanos - TIMEOUT.toNanos() >= waitStartNanos
+        && (nowNanos - WATERMARK_TIMEOUT.toNanos() >= waitStartNanos
+            || !context.dataflow().sampleCatchUp().isAwaitingWatermark());
   }
 }

@@ -1,5 +1,7 @@
 package io.keyflow.worker.control;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
 import io.keyflow.protocol.assignment.AssignmentUpdates;
 import io.keyflow.protocol.assignment.KeyGroupSets;
 import io.keyflow.protocol.control.Assignment;
@@ -56,6 +58,9 @@ final class HandoffLifecycle implements Handoff.Listener {
   private final Set<String> unreachableSources = new TreeSet<>();
   private HandoffStep step = HandoffStep.HANDOFF_STEP_COPYING;
   private boolean hasCopies;
+
+  /** Precedes the barrier (H5), and so every sender's measurement of its lag. */
+  private long preparedNanos;
 
   /** Empty until the store has been probed, which only a handoff with a joining worker needs. */
   private Optional<Boolean> isStoreReachable;
@@ -118,6 +123,7 @@ final class HandoffLifecycle implements Handoff.Listener {
           && isStoreReachable.isPresent()
           && attempt.holdsLease()
           && failure == null) {
+        preparedNanos = attempt.getElapsedNanos();
         advanceTo(HandoffStep.HANDOFF_STEP_PREPARED);
       }
     }
@@ -163,6 +169,16 @@ final class HandoffLifecycle implements Handoff.Listener {
   public void onCopied() {
     hasCopies = true;
     statusListener.run();
+  }
+
+  @Override
+  public long computeLagMillis(long readUpToNanos) {
+    return attempt.computeLagMillis(readUpToNanos);
+  }
+
+  @Override
+  public void onSenderLag(long lagMillis) {
+    attempt.limitRestoredReadUpTo(preparedNanos - MILLISECONDS.toNanos(lagMillis));
   }
 
   @Override

@@ -98,6 +98,8 @@ final class DataflowMonitor {
     return new CatchUpSample(
         Math.min(getLagMillis(), barrierLagMillis),
         isReplayed(),
+        tasks.listKeyedTasks().stream()
+            .anyMatch(task -> task.getReplayTracker().isAwaitingWatermark()),
         tasks.listSourceTasks().stream()
             .mapToLong(task -> task.getStatus().getBacklogReadNanos())
             .max()

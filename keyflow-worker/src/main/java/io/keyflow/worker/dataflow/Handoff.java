@@ -16,6 +16,12 @@ public interface Handoff {
     /** The worker has a copy of each incoming key group, and reaches its future peers (H5). */
     void onCopied();
 
+    /** Returns the {@code lag_ms} of an answer of this worker that reflects that time (Q3). */
+    long computeLagMillis(long readUpToNanos);
+
+    /** Key groups have arrived, which had at most this lag at a moment after the barrier. */
+    void onSenderLag(long lagMillis);
+
     /** Every task has passed the barrier, and continues with its new key groups and splits. */
     void onTransferred();
 

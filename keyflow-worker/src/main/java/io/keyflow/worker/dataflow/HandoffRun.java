@@ -244,8 +244,17 @@ final class HandoffRun implements Handoff {
       continueSourcesIfReady();
     }
     if (--missingSnapshotCount == 0) {
+      long lagMillis =
+          tasks.listKeyedTasks().stream()
+              .mapToLong(task -> listener.computeLagMillis(task.getStatistics().getReadUpToNanos()))
+              .max()
+              .orElse(0);
+      barrierInput
+          .addAllWatermarks(barrierClocksByStage.values())
+          .getWatermarksBuilderList()
+          .forEach(clocks -> clocks.getSnapshotTimesBuilder().setSenderLagMillis(lagMillis));
       streams.sendPromotions(
-          barrierInput.addAllWatermarks(barrierClocksByStage.values()).build(),
+          barrierInput.build(),
           tasks.getTables().startHandoff(KeyGroupSets.decode(share.getKeyGroups())));
     }
   }
@@ -259,6 +268,9 @@ final class HandoffRun implements Handoff {
     tasks.getTables().requireVersions(promotion.getTableVersions());
     for (int stageIndex = 0; stageIndex < tasks.stages().size(); stageIndex++) {
       StageWatermark clocks = promotion.getClocks(stageIndex);
+      if (clocks.getSnapshotTimes().hasSenderLagMillis()) {
+        listener.onSenderLag(clocks.getSnapshotTimes().getSenderLagMillis());
+      }
       tasks.distributeKeyGroups(
           stageIndex,
           copies.keyGroupsByStage().get(stageIndex),

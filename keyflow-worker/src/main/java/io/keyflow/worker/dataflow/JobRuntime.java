@@ -226,6 +226,11 @@ final class JobRuntime implements JobStages {
   }
 
   @Override
+  public boolean isAwaitingCallResults(int stageIndex, int taskIndex) {
+    return tasks.stages().get(stageIndex).get(taskIndex).getRepeatedCalls().isAwaitingResults();
+  }
+
+  @Override
   public boolean hasRolledBack(int stageIndex, int taskIndex, long attempt) {
     return tasks.stages().get(stageIndex).get(taskIndex).getReplayTracker().hasRolledBack(attempt);
   }

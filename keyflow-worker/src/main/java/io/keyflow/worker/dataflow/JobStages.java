@@ -29,6 +29,9 @@ public interface JobStages {
 
   AppliedOffsets getAppliedOffsets(int stageIndex, int taskIndex);
 
+  /** See {@link io.keyflow.worker.task.keyed.RepeatedCalls#isAwaitingResults}. */
+  boolean isAwaitingCallResults(int stageIndex, int taskIndex);
+
   /** See {@link io.keyflow.worker.task.keyed.ReplayTracker#hasRolledBack}. */
   boolean hasRolledBack(int stageIndex, int taskIndex, long attempt);
 

@@ -1,5 +1,6 @@
 package io.keyflow.worker.serving;
 
+import io.keyflow.api.graph.AsyncMapping;
 import io.keyflow.api.graph.InvalidParameterException;
 import io.keyflow.api.graph.JobGraph;
 import io.keyflow.operators.call.HeapExhaustion;
@@ -26,6 +27,7 @@ import java.util.List;
 import java.util.OptionalInt;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -41,7 +43,8 @@ final class LeasedStateReader implements BackendReader {
       int stageIndex,
       int indexInStage,
       List<ViewReader> readersByTask,
-      List<String> sourceNames) {
+      List<String> sourceNames,
+      boolean followsCalls) {
     ViewReader getReader(int keyGroup) {
       return readersByTask.get(getTaskIndex(keyGroup));
     }
@@ -201,10 +204,34 @@ final class LeasedStateReader implements BackendReader {
       }
       for (int index = 0; index < graph.stages().get(stageIndex).views().size(); index++) {
         routesByView.add(
-            new ViewRoute(views, stageIndex, index, readers, graph.listSourceNames(stageIndex)));
+            new ViewRoute(
+                views,
+                stageIndex,
+                index,
+                readers,
+                graph.listSourceNames(stageIndex),
+                followsCalls(graph, stageIndex)));
       }
     }
     return new JobRoutes(views, routesByView, new ViewPrefetcher());
+  }
+
+  private static boolean followsCalls(JobGraph graph, int stageIndex) {
+    return IntStream.range(0, graph.stages().size())
+        .anyMatch(
+            index ->
+                graph.stages().get(index).timerFunction() instanceof AsyncMapping
+                    && graph.isUpstream(index, stageIndex));
+  }
+
+  /** The other stages answer meanwhile (R2). */
+  private boolean awaitsCallResults(ViewRoute route, int keyGroup) {
+    return route.followsCalls
+        && route
+            .views
+            .stages()
+            .isAwaitingCallResults(route.stageIndex, route.getTaskIndex(keyGroup))
+        && serving.isWaitingForCalls();
   }
 
   /**
@@ -268,9 +295,10 @@ final class LeasedStateReader implements BackendReader {
       ReadResult result) {
     Ownership ownership = serving.getOwnership();
     if (!ownership.keyGroups().get(keyGroup)
-        || !(ownership.isCaughtUp()
-            || (hasRolledBack(ownership, route, keyGroup)
-                && isUnchangedAndFresh(route, keyGroup, key, keyLength)))) {
+        || (ownership.isCaughtUp()
+            ? awaitsCallResults(route, keyGroup)
+            : !hasRolledBack(ownership, route, keyGroup)
+                || !isUnchangedAndFresh(route, keyGroup, key, keyLength))) {
       return false;
     }
     if (!options.positions().isEmpty()) {

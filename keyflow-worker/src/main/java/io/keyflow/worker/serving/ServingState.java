@@ -49,6 +49,7 @@ public final class ServingState {
   private volatile boolean isJobSuspended;
   private volatile boolean isClusterReplaced;
   private volatile long restoredReadUpToNanos;
+  private volatile long callWaitEndNanos = Long.MAX_VALUE;
   private volatile long saveRequestEndNanos = Long.MIN_VALUE;
 
   private volatile Runnable statusListener = () -> {};
@@ -164,11 +165,25 @@ public final class ServingState {
     restoredReadUpToNanos = timeNanos;
   }
 
+  /** Lowers that time, for key groups that arrive in a handoff. */
+  public void limitRestoredReadUpTo(long timeNanos) {
+    setRestoredReadUpToNanos(Math.min(restoredReadUpToNanos, timeNanos));
+  }
+
   /** Returns the {@code lag_ms} of a value that reflects all input up to {@code readUpToNanos}. */
-  long computeLagMillis(long readUpToNanos) {
+  public long computeLagMillis(long readUpToNanos) {
     long timeNanos = readUpToNanos == Progress.UNKNOWN_TIME ? restoredReadUpToNanos : readUpToNanos;
     return Progress.computeLagMillis(
         timeNanos - lease.sumClockStopsSince(timeNanos), clock.getElapsedNanos());
+  }
+
+  /** Sets when the stages behind asynchronous calls answer without the repeated ones (R2). */
+  public void setCallWaitEndNanos(long timeNanos) {
+    callWaitEndNanos = timeNanos;
+  }
+
+  boolean isWaitingForCalls() {
+    return clock.getElapsedNanos() < callWaitEndNanos;
   }
 
   long getClusterMillis() {

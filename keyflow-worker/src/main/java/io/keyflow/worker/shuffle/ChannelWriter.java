@@ -141,6 +141,7 @@ public final class ChannelWriter {
   public void writeProgress(Progress newProgress) {
     boolean isMarker =
         newProgress.isCaughtUp() != progress.isCaughtUp()
+            || newProgress.awaitsCalls() != progress.awaitsCalls()
             || newProgress.isReplayed() != progress.isReplayed()
             || newProgress.unfilledIndexes() != progress.unfilledIndexes();
     isProgressPending =

@@ -54,7 +54,8 @@ final class PeerClock {
             timeNanos - stoppedNanos,
             progress.dueMillis(),
             progress.unfilledIndexes(),
-            progress.offsets())
+            progress.offsets(),
+            progress.awaitsCalls())
         .shiftClock(offsetNanos);
   }
 

@@ -19,6 +19,8 @@ import static java.util.concurrent.TimeUnit.NANOSECONDS;
  *     precede the element (Q7)
  * @param offsets the records whose results precede the element (Q5). A channel carries them only
  *     while its reader requests them
+ * @param awaitsCalls whether results of asynchronous calls for the records before the catch-up
+ *     marker are still to follow (R2)
  */
 public record Progress(
     Watermark eventTime,
@@ -27,7 +29,8 @@ public record Progress(
     long readUpToNanos,
     long dueMillis,
     int unfilledIndexes,
-    InputOffsets offsets)
+    InputOffsets offsets,
+    boolean awaitsCalls)
     implements StreamElement {
   /** Some task upstream has not reported in this epoch. */
   public static final long UNKNOWN_TIME = Long.MIN_VALUE;
@@ -54,6 +57,26 @@ public record Progress(
     this(eventTime, isCaughtUp, isCaughtUp, readUpToNanos, NO_INPUT, 0, InputOffsets.NONE);
   }
 
+  /** Creates the progress of a task that follows no asynchronous call. */
+  public Progress(
+      Watermark eventTime,
+      boolean isCaughtUp,
+      boolean isReplayed,
+      long readUpToNanos,
+      long dueMillis,
+      int unfilledIndexes,
+      InputOffsets offsets) {
+    this(
+        eventTime,
+        isCaughtUp,
+        isReplayed,
+        readUpToNanos,
+        dueMillis,
+        unfilledIndexes,
+        offsets,
+        false);
+  }
+
   /** Returns the age of a known {@link #readUpToNanos}. */
   public static long computeLagMillis(long readUpToNanos, long nowNanos) {
     return readUpToNanos >= nowNanos ? 0 : NANOSECONDS.toMillis(nowNanos - readUpToNanos);
@@ -66,7 +89,14 @@ public record Progress(
 
   Progress withOffsets(InputOffsets newOffsets) {
     return new Progress(
-        eventTime, isCaughtUp, isReplayed, readUpToNanos, dueMillis, unfilledIndexes, newOffsets);
+        eventTime,
+        isCaughtUp,
+        isReplayed,
+        readUpToNanos,
+        dueMillis,
+        unfilledIndexes,
+        newOffsets,
+        awaitsCalls);
   }
 
   Progress mergeWith(Progress other) {
@@ -77,7 +107,8 @@ public record Progress(
         Math.min(readUpToNanos, other.readUpToNanos),
         Math.min(dueMillis, other.dueMillis),
         unfilledIndexes | other.unfilledIndexes,
-        offsets.mergeWith(other.offsets));
+        offsets.mergeWith(other.offsets),
+        awaitsCalls || other.awaitsCalls);
   }
 
   /** Returns this progress for a clock that is {@code offsetNanos} ahead. */
@@ -90,7 +121,8 @@ public record Progress(
         readUpToNanos + (hasTime ? offsetNanos : 0),
         dueMillis,
         unfilledIndexes,
-        offsets);
+        offsets,
+        awaitsCalls);
   }
 
   /**

@@ -48,6 +48,9 @@ final class ShuffleCodec {
   private static final byte BARRIER = 2;
   private static final byte PROGRESS = 3;
 
+  /** A value of {@code caughtUp} besides 0 and 1. Release 0.3.0 reads it as 1. */
+  private static final byte CAUGHT_UP_EXCEPT_CALLS = 2;
+
   /** No header, credit or element has more bytes than this apart from records and key groups. */
   private static final int MAX_FIELD_BYTES = 64;
 
@@ -158,7 +161,7 @@ final class ShuffleCodec {
       case Progress progress -> {
         encodeWatermark(progress.eventTime(), frame.writeByte(PROGRESS));
         frame
-            .writeBoolean(progress.isCaughtUp())
+            .writeByte(encodeCatchUp(progress))
             .writeBoolean(progress.isReplayed())
             .writeLong(progress.readUpToNanos())
             .writeLong(progress.dueMillis())
@@ -182,17 +185,30 @@ final class ShuffleCodec {
                   decodeKeptKeyGroups(frame)),
               frame.readLong(),
               frame.readLong());
-      case PROGRESS ->
-          new Progress(
-              decodeWatermark(frame),
-              frame.readBoolean(),
-              frame.readBoolean(),
-              frame.readLong(),
-              frame.readLong(),
-              frame.readInt(),
-              InputOffsets.decode(frame));
+      case PROGRESS -> decodeProgress(frame);
       default -> throw new IOException("Unknown shuffle element type " + type);
     };
+  }
+
+  private static int encodeCatchUp(Progress progress) {
+    if (!progress.isCaughtUp()) {
+      return 0;
+    }
+    return progress.awaitsCalls() ? CAUGHT_UP_EXCEPT_CALLS : 1;
+  }
+
+  private static Progress decodeProgress(ByteBuf frame) throws IOException {
+    Watermark watermark = decodeWatermark(frame);
+    byte catchUp = frame.readByte();
+    return new Progress(
+        watermark,
+        catchUp != 0,
+        frame.readBoolean(),
+        frame.readLong(),
+        frame.readLong(),
+        frame.readInt(),
+        InputOffsets.decode(frame),
+        catchUp == CAUGHT_UP_EXCEPT_CALLS);
   }
 
   private static void encodeKeptKeyGroups(List<KeptKeyGroups> sets, ByteBuf frame) {

@@ -20,7 +20,7 @@ public record SourceConfig(
     @Setting(
             defaultValue = "0B",
             description =
-                "Limit of the job's held source records, divided evenly among its partitions. A failing record that does not fit blocks its partition. A held one is applied out of order, and `lag_ms` omits it. At most 3MiB.")
+                "Limit of the job's held source records, divided evenly among its partitions. A failing record that does not fit blocks its partition. A held one is applied out of order, and `lag_ms` includes it. At most 3MiB.")
         ByteSize maxHeldSize,
     @Setting(
             defaultValue = "700ms",

@@ -188,6 +188,11 @@ final class FakeDataflow implements Dataflow, JobStages {
   public void completeCheckpoint(CheckpointId checkpointId) {}
 
   @Override
+  public boolean isAwaitingCallResults(int stageIndex, int taskIndex) {
+    return false;
+  }
+
+  @Override
   public boolean hasRolledBack(int stageIndex, int taskIndex, long attempt) {
     return hasRolledBack;
   }
@@ -291,7 +296,7 @@ final class FakeDataflow implements Dataflow, JobStages {
 
   @Override
   public CatchUpSample sampleCatchUp() {
-    return new CatchUpSample(lagMillis, isReplayed, 0);
+    return new CatchUpSample(lagMillis, isReplayed, false, 0);
   }
 
   @Override

@@ -84,6 +84,32 @@ class DataflowAsyncCallTest {
     assertThat(cluster.workers).allMatch(worker -> worker.dataflow.sampleCatchUp().isReplayed());
   }
 
+  /** R2. */
+  @Test
+  void awaitsTheRepeatedCallsInTheLaterStageAlsoAcrossAHandoff() {
+    sendEvent();
+    cluster.takeCheckpoint();
+    completeCall(0);
+    assertThat(isAwaitingCallResults()).isFalse();
+
+    cluster.startAttempt(cluster.workers);
+    cluster.advanceMillis(3000);
+    assertThat(isAwaitingCallResults()).isTrue();
+
+    var handoff = new TestHandoff(cluster, cluster.workers.getLast());
+    handoff.switchOwnership();
+    cluster.advanceMillis(1000);
+    assertThat(isAwaitingCallResults()).isTrue();
+
+    completeCall(replies.size() - 1);
+    assertThat(cluster.readCount(COUNTING_STAGE, KEY)).isOne();
+    assertThat(isAwaitingCallResults()).isFalse();
+  }
+
+  private boolean isAwaitingCallResults() {
+    return cluster.workers.getLast().dataflow.getJob().isAwaitingCallResults(COUNTING_STAGE, 0);
+  }
+
   private void sendEvent() {
     int replyCount = replies.size();
     cluster.source.appendRecord(0, -1, new Event(KEY, "", 0).toJson().getBytes(UTF_8));

@@ -52,6 +52,21 @@ class DataflowPositionTest {
     }
   }
 
+  /** Q3. */
+  @Test
+  void includesASplitThatNoWorkerReadsInTheLag() {
+    try (var cluster = new TestCluster(1, 1).startJob(CountingJob::defineOneStage, 2, Map.of())) {
+      cluster.advanceMillis(10_000);
+      cluster.source.addSplit();
+
+      cluster.advanceMillis(5000);
+
+      for (TestWorker worker : cluster.workers) {
+        assertThat(worker.dataflow.getLagMillis()).isBetween(4500L, 6000L);
+      }
+    }
+  }
+
   @Test
   void reportsALostSplitSteadilyWhileTheOthersAreReadWithoutBackoff() {
     try (var cluster = new TestCluster(8, 1).startJob(CountingJob::defineOneStage, 1, Map.of())) {

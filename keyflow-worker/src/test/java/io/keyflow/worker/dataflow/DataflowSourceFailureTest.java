@@ -16,6 +16,7 @@ import io.keyflow.protocol.control.HeldEventsRequest.Action;
 import io.keyflow.protocol.control.HeldEventsResponse;
 import io.keyflow.protocol.control.WaitCondition;
 import io.keyflow.protocol.manifest.SplitId;
+import io.keyflow.testsupport.ExpectedFailure;
 import io.keyflow.worker.dataflow.CountingJob.Event;
 import io.keyflow.worker.task.OutputBlock;
 import java.io.UncheckedIOException;
@@ -106,6 +107,42 @@ class DataflowSourceFailureTest {
     assertThat(listOutputIds()).filteredOn(id -> id < 100).isEqualTo(listIds(0, 100));
     assertThat(cluster.readCount(0, KEY)).isEqualTo(600);
     assertThat(listRejectedRecords()).isEmpty();
+  }
+
+  @Test
+  @ExpectedFailure(bug = "178", message = "lag behind the held record")
+  void includesAHeldRecordInTheLagIfARecoveryWaitsForAllInput() {
+    startJob(1, Map.of("source.serve-while-behind", "false"));
+    isFailing = id -> id == 3;
+    appendEvents(0, 0, 6);
+
+    cluster.advanceMillis(20_000);
+
+    assertThat(countHeldRecords()).isOne();
+    assertThat(cluster.workers.getLast().dataflow.getLagMillis())
+        .as("lag behind the held record")
+        .isGreaterThan(19_000);
+  }
+
+  /** Q3. */
+  @Test
+  void includesAHeldRecordInTheLagAlsoAfterARecovery() {
+    startJob(1, Map.of());
+    isFailing = id -> id == 3;
+    cluster.advanceMillis(30_000);
+    appendEvents(0, 0, 6);
+    cluster.advanceMillis(20_000);
+    assertThat(countHeldRecords()).isOne();
+    assertThat(cluster.workers.getLast().dataflow.getLagMillis()).isBetween(19_500L, 22_000L);
+
+    cluster.startAttempt(cluster.workers.reversed());
+    cluster.advanceMillis(2000);
+    assertThat(cluster.workers.getLast().dataflow.getLagMillis()).isBetween(21_500L, 24_000L);
+
+    isFailing = _ -> false;
+    cluster.waitUntil(() -> cluster.readCount(0, KEY) == 6);
+    cluster.advanceMillis(1000);
+    assertThat(cluster.workers).allMatch(worker -> worker.dataflow.getLagMillis() < 1000);
   }
 
   @ParameterizedTest

@@ -93,6 +93,14 @@ final class TestHandoff implements Handoff.Listener {
   }
 
   @Override
+  public long computeLagMillis(long readUpToNanos) {
+    return 0;
+  }
+
+  @Override
+  public void onSenderLag(long lagMillis) {}
+
+  @Override
   public void onTransferred() {
     transferredCount++;
   }

@@ -46,6 +46,9 @@ public final class AnswerChecker {
   /** Covers the simulated clocks' rate errors. */
   private static final double MAX_CLOCK_RATE_RATIO = 1.05;
 
+  /** Five seconds on the fastest simulated clock. */
+  private static final long MIN_CALL_WAIT_NANOS = 4_750_000_000L;
+
   private final EventQueue events;
   private final InputProducer producer;
   private final NavigableMap<Long, AttemptHistory> attempts = new TreeMap<>();
@@ -140,7 +143,9 @@ public final class AnswerChecker {
           AttemptHistory.parseSplit(position.getId()), position.getNextOffset(), Math::max);
     }
     if (!attempts.containsKey(attempt.getNumber())) {
-      var history = new AttemptHistory(metadata, latestCheckpoint, computeRequiredOffsets());
+      var history =
+          new AttemptHistory(
+              metadata, latestCheckpoint, computeRequiredOffsets(), events.getNowNanos());
       if (attempt.getReplicatedCheckpointId() > 0) {
         history.inheritFailures(attempts.lastEntry().getValue());
       }
@@ -287,10 +292,18 @@ public final class AnswerChecker {
                 || producer.getCallService().mayHoldKey(event.key())));
   }
 
-  /** A group lacks what is held before it, or awaits its call. Its lag must say so. */
+  /**
+   * A group lacks what is held before it. Unless checkpoints were lost, it stops waiting for
+   * repeated calls after five seconds. Its lag must say so.
+   */
   private void checkRequiredInput(ReadStart start, Answer answer) {
     AttemptHistory attempt = getActivatedAttempt();
-    boolean mayAwaitCalls = hasCalls && !answer.stage().equals(CountingJob.KEY_STAGE);
+    boolean mayAwaitCalls =
+        hasCalls
+            && !answer.stage().equals(CountingJob.KEY_STAGE)
+            && config.serveWhileBehind()
+            && !attempt.hasCatchUpOffsets()
+            && events.getNowNanos() - attempt.getStartNanos() >= MIN_CALL_WAIT_NANOS;
     Totals minimum =
         sumEvents(
             answer,
@@ -306,7 +319,7 @@ public final class AnswerChecker {
                 .formatted(answer, minimum));
   }
 
-  /** The lag does not cover held source records. */
+  /** With {@code source.serve-while-behind: false}, the lag omits held source records. */
   private void checkLag(ReadStart start, Answer answer, long timeMillis) {
     AttemptHistory attempt = getActivatedAttempt();
     List<String> key = List.of(answer.stage(), answer.key());
@@ -323,7 +336,7 @@ public final class AnswerChecker {
                 event ->
                     start.checkpoint().isApplied(answer.stage(), event)
                         || (attempt.getInputMillis(event, hasCalls) <= maxInputMillis
-                            && !attempt.mayHoldRecord(event)
+                            && (config.serveWhileBehind() || !attempt.mayHoldRecord(event))
                             && (isLagConfirmed
                                 || (!hasWallClockJumped && attempt.isDated(event.split())))))
             .count();

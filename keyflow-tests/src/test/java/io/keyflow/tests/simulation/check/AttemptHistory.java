@@ -18,6 +18,7 @@ import org.jspecify.annotations.Nullable;
 /** What one attempt must have read, and what it may hold. */
 final class AttemptHistory {
   private final long[] requiredOffsets;
+  private final long startNanos;
 
   /** When each split was assigned in a handoff, or {@code Long.MIN_VALUE} if from the start. */
   private final Map<Integer, Long> splitStartMillis = new HashMap<>();
@@ -38,7 +39,12 @@ final class AttemptHistory {
   private CheckpointContent latestCheckpointOfOldOwners;
 
   /** The attempt may answer once it has read its splits up to {@code requiredOffsets} (R2). */
-  AttemptHistory(ClusterMetadata metadata, CheckpointContent restored, long[] requiredOffsets) {
+  AttemptHistory(
+      ClusterMetadata metadata,
+      CheckpointContent restored,
+      long[] requiredOffsets,
+      long startNanos) {
+    this.startNanos = startNanos;
     latestCheckpoint = restored;
     latestCheckpointOfOldOwners = restored;
     addSplits(metadata, Long.MIN_VALUE);
@@ -128,12 +134,26 @@ final class AttemptHistory {
     return datedSplits.contains(split);
   }
 
+  long getStartNanos() {
+    return startNanos;
+  }
+
+  /** Returns whether input after the restored checkpoint is required. */
+  boolean hasCatchUpOffsets() {
+    return restoredOffsets.entrySet().stream()
+        .anyMatch(
+            split ->
+                split.getKey() < requiredOffsets.length
+                    && requiredOffsets[split.getKey()] > split.getValue());
+  }
+
   /** Returns when {@code event} became input of the job, or {@code Long.MAX_VALUE}. */
   long getInputMillis(InputEvent event, boolean mayAwaitCall) {
     if (predecessor != null
         && predecessor.splitStartMillis.containsKey(event.split())
         && event.offset() < restoredOffsets.getOrDefault(event.split(), 0L)
         && (mayAwaitCall
+            || mayHoldRecord(event)
             || restoredHeldKeys.contains(List.of(CountingJob.KEY_STAGE, event.key())))) {
       return predecessor.getInputMillis(event, mayAwaitCall);
     }

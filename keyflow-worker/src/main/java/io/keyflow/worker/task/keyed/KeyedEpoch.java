@@ -79,8 +79,11 @@ final class KeyedEpoch<O> {
   private final OffsetRelay offsetRelay;
   private final boolean followsStage;
   private final UnfinishedWork unfinishedWork;
+  private final RepeatedCalls repeatedCalls;
+  private final InputDelay inputDelay = new InputDelay();
   private Watermark inputWatermark = Progress.INITIAL.eventTime();
   private boolean isOutputIdle;
+  private boolean isOutputAwaitingCalls;
   private long readUpToNanos = Progress.UNKNOWN_TIME;
   private boolean isProgressPending = true;
   private boolean isInputCaughtUp;
@@ -124,6 +127,7 @@ final class KeyedEpoch<O> {
     replayTracker = task.getReplayTracker();
     offsetRelay = new OffsetRelay(plan, task.getAppliedOffsets(), heldEvents, clock);
     unfinishedWork = new UnfinishedWork(definition, operator, plan);
+    repeatedCalls = task.getRepeatedCalls();
     indexDriver = new IndexDriver(operator.getIndexes(), plan.clocks(), plan.keyGroups(), clock);
     if (epoch.isRecovery()) {
       heldEvents.retryExceptions();
@@ -162,6 +166,7 @@ final class KeyedEpoch<O> {
                         definition.shuffle().bufferTime()),
                 definition.taskCount()),
         clock.getElapsedNanos());
+    inputDelay.recordStep(input.peekElement() != null, clock.getElapsedNanos());
     coldKeyLoader.applyRecords();
     input.setOffsetsRequested(offsetRelay.isRequestedByReader() || output.areOffsetsRequested());
     boolean hasIndexWork = indexDriver.isPrimary() && runIndexWork();
@@ -213,6 +218,11 @@ final class KeyedEpoch<O> {
     if (batchPosition >= 0) {
       input.consumeUpTo(batchPosition);
     }
+  }
+
+  /** See {@link InputDelay}. */
+  boolean isInputDelayed() {
+    return inputDelay.isDelayed(input.peekElement() != null, clock.getElapsedNanos());
   }
 
   private boolean isFull() {
@@ -377,7 +387,8 @@ final class KeyedEpoch<O> {
     recordBarrierLag(barrier, epoch.jobClock().convertToJobMillis(startNanos));
     var outputs = output.writeBarrier(forwarded);
     StageWatermark barrierClocks =
-        unfinishedWork.recordFinishedTime(indexDriver.recordFills(clocks.getSavedClocks()));
+        repeatedCalls.recordWait(
+            unfinishedWork.recordFinishedTime(indexDriver.recordFills(clocks.getSavedClocks())));
     BackupCapture.Capture capture = task.prepareSnapshot(barrier);
     List<SegmentUsage> segments =
         capture.request().isUploaded() || capture.request().isStored()
@@ -464,10 +475,13 @@ final class KeyedEpoch<O> {
     statistics.setWatermarkMillis(clocks.getEventTimeMillis());
     timerGate.advanceInput(progress.dueMillis(), clocks.getProcessingMillis());
     asyncCalls.setInputDueMillis(progress.dueMillis());
+    repeatedCalls.applyProgress(progress, asyncCalls);
+    replayTracker.limitWatermark(inputWatermark.millis());
     if (progress.isReplayed() && !isInputReplayed) {
       isInputReplayed = true;
       asyncCalls.markPendingEvents(); // An earlier attempt may have emitted their results (R4).
       replayTracker.recordMarker(clocks.getDueEventMillis());
+      replayTracker.awaitWatermark(inputWatermark.millis());
       epoch.listener().onReplayMarker();
     }
   }
@@ -485,6 +499,9 @@ final class KeyedEpoch<O> {
             offsetRelay.getOutputOffsets(),
             clocks.getDueEventMillis(),
             clocks.getDueMillis());
+    boolean awaitsCalls = repeatedCalls.checkOutput(asyncCalls);
+    isProgressPending |= awaitsCalls != isOutputAwaitingCalls;
+    isOutputAwaitingCalls = awaitsCalls;
     long watermarkMillis = getOutputWatermarkMillis();
     // Tasks resume one by one. The next stage's WatermarkGate waits for those that still seem idle.
     boolean isIdle =
@@ -529,7 +546,8 @@ final class KeyedEpoch<O> {
             unfinishedWork.getReadUpToNanos(),
             dueMillis,
             indexDriver.getUnfilledIndexes(),
-            unfinishedWork.getOffsets()));
+            unfinishedWork.getOffsets(),
+            awaitsCalls));
     if (hasCaughtUp && !isCaughtUp) {
       isCaughtUp = true;
       epoch.listener().onCaughtUp();

@@ -78,6 +78,7 @@ public final class KeyedTask<O> extends MailboxTask implements HeldEventHandler 
 
   private final KeyedTaskStatistics statistics = new KeyedTaskStatistics();
   private final AppliedOffsets appliedOffsets;
+  private final RepeatedCalls repeatedCalls = new RepeatedCalls();
   private final BitSet missingKeyGroups = new BitSet();
 
   /** All that the operator may have, also after a handoff that has not ended. */
@@ -119,6 +120,10 @@ public final class KeyedTask<O> extends MailboxTask implements HeldEventHandler 
   /** Any thread may call this. */
   public AppliedOffsets getAppliedOffsets() {
     return appliedOffsets;
+  }
+
+  public RepeatedCalls getRepeatedCalls() {
+    return repeatedCalls;
   }
 
   public ReplayTracker getReplayTracker() {
@@ -404,6 +409,9 @@ public final class KeyedTask<O> extends MailboxTask implements HeldEventHandler 
           Math.min(statistics.getReadUpToNanos(), definition.clock().getElapsedNanos()),
           statistics.getWatermarkMillis());
     }
+    if (current == null || current.isInputDelayed()) {
+      replayTracker.recordLateInput();
+    }
     replayTracker.startReplay(newPlan.epoch().splits(), definition.clock().getClusterMillis());
     statistics.resetReadUpTo();
     limitRestoredReadUpTo(newPlan.epoch().readUpToMillisByStage());
@@ -491,6 +499,7 @@ public final class KeyedTask<O> extends MailboxTask implements HeldEventHandler 
               currentPlan.channelsByStage(),
               currentPlan.epoch().outputQuota()),
           currentPlan.epoch().splits());
+      repeatedCalls.startEpoch(currentPlan);
       current = new KeyedEpoch<>(this, operator, output.getEdges(), currentPlan);
       currentPlan.epoch().listener().onRestored();
     }

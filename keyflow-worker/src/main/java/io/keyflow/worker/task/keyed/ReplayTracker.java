@@ -18,6 +18,7 @@ public final class ReplayTracker {
   private volatile long rolledBackAttempt = AttemptId.NONE.value();
   private volatile long unchangedReadUpToNanos = Progress.UNKNOWN_TIME;
   private volatile boolean isFinished;
+  private volatile boolean isAwaitingWatermark;
 
   private @Nullable SplitCatalog splits;
 
@@ -30,6 +31,11 @@ public final class ReplayTracker {
   // Timers up to these times may have fired in an earlier epoch.
   private long maxProcessingMillis;
   private long maxWatermarkMillis = Long.MIN_VALUE;
+
+  /** The input's watermark at a recovery's marker. Another owner may have admitted it already. */
+  private long markerWatermarkMillis = Long.MIN_VALUE;
+
+  private boolean hasLateInput;
 
   ReplayTracker(KeyedOperator operator) {
     this.operator = operator;
@@ -60,6 +66,11 @@ public final class ReplayTracker {
   /** Returns whether the replay of the task's latest epoch has ended. */
   public boolean isFinished() {
     return isFinished;
+  }
+
+  /** Returns whether the replay waits for a timer that the {@link WatermarkGate} delays. */
+  public boolean isAwaitingWatermark() {
+    return isAwaitingWatermark;
   }
 
   /** Records how far the task has got in the attempt that it is about to roll back. */
@@ -96,6 +107,8 @@ public final class ReplayTracker {
     splits = newSplits;
     isFinished = false;
     hasMarker = false;
+    isAwaitingWatermark = false;
+    markerWatermarkMillis = Long.MIN_VALUE;
     maxProcessingMillis = processingMillis;
   }
 
@@ -107,6 +120,23 @@ public final class ReplayTracker {
     includeWatermark(watermarkMillis);
   }
 
+  /** Records that other tasks can have admitted watermarks that this one has not. */
+  void recordLateInput() {
+    hasLateInput = true;
+  }
+
+  /** After late input, makes the replay wait for the timers up to the watermark at its marker. */
+  void awaitWatermark(long inputMillis) {
+    if (hasLateInput) {
+      markerWatermarkMillis = Math.min(inputMillis, Long.MAX_VALUE - 1);
+    }
+  }
+
+  /** Follows a split that has become active again, and so lowers the input's watermark. */
+  void limitWatermark(long inputMillis) {
+    markerWatermarkMillis = Math.min(markerWatermarkMillis, inputMillis);
+  }
+
   /** Records the source time of a barrier, which a rollback may undo. */
   void recordSourceTime(long sourceTimeMillis) {
     maxSourceTimeMillis = Math.max(maxSourceTimeMillis, sourceTimeMillis);
@@ -114,8 +144,14 @@ public final class ReplayTracker {
 
   /** Ends the replay if it has its marker and no due timer remains. Returns true only that once. */
   boolean tryFinishReplay(StageClocks clocks) {
-    if (isFinished
-        || !hasMarker
+    if (isFinished) {
+      return false;
+    }
+    isAwaitingWatermark =
+        markerWatermarkMillis > clocks.getDueEventMillis()
+            && operator.getNextEventTimerMillis() <= markerWatermarkMillis;
+    if (!hasMarker
+        || isAwaitingWatermark
         || operator.getNextProcessingTimerMillis() <= maxProcessingMillis
         || operator.getNextEventTimerMillis() <= maxWatermarkMillis) {
       return false;
@@ -137,6 +173,7 @@ public final class ReplayTracker {
     maxWatermarkMillis = Long.MIN_VALUE;
     maxSourceTimeMillis = Long.MIN_VALUE;
     hasNewSplit = false;
+    hasLateInput = false;
     operator.finishReplay();
   }
 

@@ -31,6 +31,7 @@ final class CatchUpTracker {
   private static final class TrackedSplit {
     final SplitState state;
     final SplitLag lag;
+    final HeldRecordTimes heldTimes;
     final long catchUpOffset;
     long endOffset = -1;
 
@@ -39,7 +40,8 @@ final class CatchUpTracker {
 
     boolean hasReachedEarlierPosition;
 
-    TrackedSplit(SplitState state, SplitLag lag, long catchUpOffset) {
+    TrackedSplit(SplitState state, SplitLag lag, long catchUpOffset, Clock clock) {
+      heldTimes = new HeldRecordTimes(state.getStartPosition(), state.getHeldRecords(), clock);
       this.state = state;
       this.lag = lag;
       this.catchUpOffset = catchUpOffset;
@@ -48,6 +50,11 @@ final class CatchUpTracker {
     BlockingSplit describeBlock(long targetOffset) {
       return new BlockingSplit(
           state.getName(), state.getNextOffset(), targetOffset, endOffset < targetOffset);
+    }
+
+    /** Returns the time of the first held record, and must precede each advance of {@code lag}. */
+    long updateHeldNanos() {
+      return heldTimes.updateLimitNanos(lag.getReadUpToNanos());
     }
 
     boolean isReplayed() {
@@ -95,7 +102,8 @@ final class CatchUpTracker {
           new TrackedSplit(
               states.get(index),
               lag,
-              position.hasCatchUpOffset() ? position.getCatchUpOffset() : Long.MIN_VALUE));
+              position.hasCatchUpOffset() ? position.getCatchUpOffset() : Long.MIN_VALUE,
+              clock));
     }
     splits.forEach(this::addRecordTime);
     lagRecordCountNanos = splits.isEmpty() ? Progress.NO_INPUT : Progress.UNKNOWN_TIME;
@@ -141,6 +149,7 @@ final class CatchUpTracker {
       if (earlier != null && split.state.getNextOffset() >= earlier.nextOffset()) {
         split.earlierPosition = null;
         split.hasReachedEarlierPosition = true;
+        split.updateHeldNanos();
         split.lag.advanceTo(earlier.readUpToNanos());
       }
       isReplayed &= split.isReplayed();
@@ -188,6 +197,7 @@ final class CatchUpTracker {
       if (split.endOffset >= 0) {
         split.state.setEndCheckMillis(clock.convertToClusterMillis(nowNanos - ageNanos));
       }
+      split.updateHeldNanos();
       addRecordTime(split);
       split.lag.addSample(nextOffset, isAtEnd, split.endOffset, nowNanos - ageNanos, nowNanos);
       split.state.addSample(
@@ -237,6 +247,15 @@ final class CatchUpTracker {
     return dueMillis;
   }
 
+  /** Returns the time before the task's first held record, or {@link Progress#NO_INPUT}. */
+  long computeHeldNanos() {
+    long heldNanos = Progress.NO_INPUT;
+    for (TrackedSplit split : splits) {
+      heldNanos = Math.min(heldNanos, split.updateHeldNanos());
+    }
+    return heldNanos;
+  }
+
   SourceLag measureLag() {
     long readUpToNanos = Progress.NO_INPUT;
     BlockingSplit blockingSplit = null;
@@ -274,6 +293,11 @@ final class CatchUpTracker {
             .addAllUnreadEnds(split.lag.listUnreadEnds(nowNanos));
       } else {
         position.setUnreadSinceMillis(boundMillis);
+      }
+      if (position.getHeldRecordsCount() > 0) {
+        position.setHeldReadUpToMillis(clock.convertToClusterMillis(split.updateHeldNanos()));
+      } else {
+        position.clearHeldReadUpToMillis();
       }
       if (split.hasReachedCatchUpOffset()) {
         position.clearCatchUpOffset().clearCatchUpFingerprint();

@@ -75,8 +75,11 @@ final class SourceEpoch<T> {
   private final SplitFailures splitFailures;
   private final SplitOffsets offsets;
 
-  /** One task of a source with event time or before a TTL does, or all if it has no split. */
+  /** One task of an unbounded source does, or all if it has no split. */
   private final boolean checksSplitList;
+
+  /** Whether event time or expiry waits for that list, and not only the lag. */
+  private final boolean awaitsSplitList;
 
   private Watermark eventTime;
   private TaskOutput<T> output;
@@ -134,10 +137,11 @@ final class SourceEpoch<T> {
             splits, definition.connector().canReuseSplitIds() && !definition.node().isBounded());
     splits.forEach(split -> splitsById.put(split.getId(), split));
     checksSplitList =
-        (definition.node().eventTime() != null || definition.hasTimeToLive())
-            && !definition.node().isBounded()
+        !definition.node().isBounded()
             && (splits.stream().anyMatch(split -> epoch.splits().isFirstOfSource(split.getNumber()))
                 || epoch.splits().lacksSource(definition.node().name()));
+    awaitsSplitList =
+        checksSplitList && (definition.node().eventTime() != null || definition.hasTimeToLive());
     if (!checksSplitList) {
       task.getUnassignedSplits().releaseEnumerator();
     }
@@ -454,7 +458,7 @@ final class SourceEpoch<T> {
     List<SplitPosition> positions = listPositions();
     long jobTime = epoch.jobClock().convertToJobMillis(clock.getElapsedNanos());
     long sourceTime =
-        checksSplitList
+        awaitsSplitList
             ? Math.min(jobTime, task.getUnassignedSplits().getSourceTimeMillis(epoch.jobClock()))
             : jobTime;
     for (SplitState split : splits) {
@@ -657,7 +661,7 @@ final class SourceEpoch<T> {
       status.setBacklogReadNanos(clock.getElapsedNanos());
     }
     status.setEventTimeWaitCause(
-        checksSplitList ? task.getUnassignedSplits().findWaitCause() : null);
+        awaitsSplitList ? task.getUnassignedSplits().findWaitCause() : null);
     boolean wasCaughtUp = isCaughtUp;
     isCaughtUp |= catchUp.hasReachedCatchUpOffsets();
     output.writeProgress(
@@ -667,7 +671,7 @@ final class SourceEpoch<T> {
                 : eventTime,
             isCaughtUp,
             isReplayed,
-            lag.readUpToNanos(),
+            Math.min(lag.readUpToNanos(), computeOmittedNanos()),
             catchUp.computeDueMillis(),
             0,
             offsets.createReport(output.areOffsetsRequested())));
@@ -675,6 +679,19 @@ final class SourceEpoch<T> {
     if (isCaughtUp && !wasCaughtUp) {
       epoch.listener().onCaughtUp();
     }
+  }
+
+  /**
+   * Returns the time of the held records and the unassigned splits (Q3). They are left out where a
+   * recovery waits for a small lag without a timeout, because they can wait for an operator.
+   */
+  private long computeOmittedNanos() {
+    if (!definition.config().serveWhileBehind()) {
+      return Progress.NO_INPUT;
+    }
+    return Math.min(
+        catchUp.computeHeldNanos(),
+        checksSplitList ? task.getUnassignedSplits().getReadUpToNanos() : Progress.NO_INPUT);
   }
 
   private Watermark computeEventTime() {

@@ -4,6 +4,7 @@ import io.keyflow.api.connector.SplitEnumerator;
 import io.keyflow.api.connector.SplitPosition;
 import io.keyflow.protocol.manifest.SplitId;
 import io.keyflow.runtime.Clock;
+import io.keyflow.worker.shuffle.Progress;
 import io.keyflow.worker.shuffle.Watermark;
 import io.keyflow.worker.task.JobClock;
 import io.keyflow.worker.task.SplitCatalog;
@@ -21,7 +22,7 @@ import org.slf4j.LoggerFactory;
 /**
  * Stands for the splits of a source that no worker reads yet, such as an added partition. They
  * count as one idle split that was empty when the source last listed none of them, so no watermark
- * passes their events (K7), and no key expires before them (K6).
+ * passes their events (K7), no key expires before them (K6), and the lag includes them (Q3).
  *
  * <p>Thread ownership: the source task's thread. One listing at a time runs on the executor.
  */
@@ -54,6 +55,7 @@ final class UnassignedSplits {
   private CompletableFuture<@Nullable Void> listing = CompletableFuture.completedFuture(null);
   private volatile long nextListingNanos = Long.MIN_VALUE;
   private volatile long emptyNanos = SplitWatermark.NEVER_CONFIRMED_NANOS;
+  private volatile long readUpToNanos = Progress.NO_INPUT;
   private volatile long waitStartNanos;
   private volatile @Nullable String waitCause;
 
@@ -83,6 +85,11 @@ final class UnassignedSplits {
     return emptyNanos == SplitWatermark.NEVER_CONFIRMED_NANOS
         ? Long.MIN_VALUE
         : jobClock.convertToJobMillis(emptyNanos);
+  }
+
+  /** Returns since when the listings have had an unassigned split, or {@link Progress#NO_INPUT}. */
+  long getReadUpToNanos() {
+    return readUpToNanos;
   }
 
   /** Returns why watermarks have been waiting for long, or null. */
@@ -163,6 +170,14 @@ final class UnassignedSplits {
     }
     absenceNanosByKey = nextAbsenceNanosByKey;
     previousListingNanos = startNanos;
+    if (oldest.isEmpty()) {
+      readUpToNanos = Progress.NO_INPUT;
+    } else {
+      readUpToNanos =
+          oldestNanos == SplitWatermark.NEVER_CONFIRMED_NANOS
+              ? Math.min(readUpToNanos, startNanos)
+              : oldestNanos;
+    }
     if (oldestNanos > emptyNanos) {
       emptyNanos = oldestNanos;
       waitStartNanos = oldestNanos;
