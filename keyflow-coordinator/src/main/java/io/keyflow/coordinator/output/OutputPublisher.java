@@ -29,7 +29,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Publishes the output of completed checkpoints. Each sink has its own {@link SinkPublication}, so
- * one that fails delays no other.
+ * one that fails delays no other, except for a later job's sink with the same destination.
  *
  * <p>Thread ownership: confined to the control thread.
  */

@@ -71,6 +71,10 @@ final class SinkPublication {
   private boolean isClosed;
   private long publishedCheckpointId = -1;
   private long publisherEpoch;
+
+  /** The latest attempt whose output no other sink's has to precede. */
+  private long orderedAttempt = -1;
+
   private Duration retryDelay = Duration.ZERO;
   private long retryTimeNanos = Long.MIN_VALUE;
   private @Nullable WaitReason waitReason;
@@ -93,19 +97,46 @@ final class SinkPublication {
         && (context.refusedOutput().takeRetryRequest(sinkName)
             || context.environment().getClock().getElapsedNanos() >= retryTimeNanos)) {
       isBusy = true;
-      callWriter(
-          next,
-          () -> {
-            Manifest manifest =
-                new ManifestStore(context.store()).readStoredManifest(next.getManifestName());
-            boolean isNewPublisher = writer.openPublisher(manifest);
-            return new Opening(
-                manifest,
-                isNewPublisher,
-                writer.prefetchOutput(manifest, context.environment().getBlockingExecutor()));
-          },
-          opening -> confirmPublisher(next, opening));
+      if (next.getAttempt() == orderedAttempt) {
+        openCheckpoint(next);
+      } else {
+        awaitPredecessors(next);
+      }
     }
+  }
+
+  private void awaitPredecessors(CompletedCheckpoint next) {
+    var predecessors =
+        SinkPredecessors.listPredecessors(context.operations().getMetadata(), sinkName, next);
+    Runnable proceed =
+        () -> {
+          orderedAttempt = next.getAttempt();
+          openCheckpoint(next);
+        };
+    if (predecessors.isEmpty()) {
+      proceed.run();
+      return;
+    }
+    callWriter(
+        next,
+        () -> predecessors.describeEarlierOutput(context.store(), next),
+        cause ->
+            cause.ifPresentOrElse(message -> scheduleRetry(MIN_RETRY_DELAY, message), proceed));
+  }
+
+  private void openCheckpoint(CompletedCheckpoint next) {
+    callWriter(
+        next,
+        () -> {
+          Manifest manifest =
+              new ManifestStore(context.store()).readStoredManifest(next.getManifestName());
+          boolean isNewPublisher = writer.openPublisher(manifest);
+          return new Opening(
+              manifest,
+              isNewPublisher,
+              writer.prefetchOutput(manifest, context.environment().getBlockingExecutor()));
+        },
+        opening -> confirmPublisher(next, opening));
   }
 
   boolean isBusy() {

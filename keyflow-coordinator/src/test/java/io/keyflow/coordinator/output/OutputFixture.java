@@ -50,6 +50,9 @@ final class OutputFixture {
   /** While false, commands are lost, as those of a deposed leader are. */
   boolean isLogWritable = true;
 
+  /** The bindings of later checkpoints. Each URI is a key of the sinks. */
+  Map<String, String> sinkUris = Map.of();
+
   private final MetadataStateMachine stateMachine = new MetadataStateMachine();
   private final Map<String, Sink> sinks;
 
@@ -91,6 +94,7 @@ final class OutputFixture {
         Manifest.newBuilder()
             .setFormatVersion(ProtocolVersions.MANIFEST_FORMAT)
             .setClusterId(CLUSTER_ID)
+            .putAllSinkUris(sinkUris)
             .setCheckpointId(id);
     try (var writer = new CheckpointObjectWriter(store, id + ".data", id)) {
       for (var output : valuesBySink.entrySet()) {
@@ -112,6 +116,7 @@ final class OutputFixture {
     completeCheckpoint(
         CompletedCheckpoint.newBuilder()
             .setCheckpointId(id)
+            .setAttempt(getMetadata().getAttempt().getNumber())
             .setManifestName(id + ".manifest")
             .setOutputRecordCount(valuesBySink.values().stream().mapToInt(List::size).sum()),
         getMetadata().getInput().getResubmission());
@@ -121,7 +126,9 @@ final class OutputFixture {
     applyCommand(
         MetadataCommand.newBuilder()
             .setAllocateCheckpoint(
-                AllocateCheckpoint.newBuilder().setCheckpointId(checkpoint.getCheckpointId())));
+                AllocateCheckpoint.newBuilder()
+                    .setAttempt(checkpoint.getAttempt())
+                    .setCheckpointId(checkpoint.getCheckpointId())));
     applyCommand(
         MetadataCommand.newBuilder()
             .setCompleteCheckpoint(
@@ -136,7 +143,7 @@ final class OutputFixture {
 
   private LeaderService createPublisher() {
     return OutputPublisher.createFactory(
-            environment, store, SinkBindings.bindConnectors(sinks), refusedOutput)
+            environment, store, new SinkBindings(sinks, Map.of(), sinks::get), refusedOutput)
         .createService(operations, environment.createScheduler("control"));
   }
 
