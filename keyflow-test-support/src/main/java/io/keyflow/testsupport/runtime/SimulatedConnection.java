@@ -27,7 +27,10 @@ final class SimulatedConnection implements Connection {
   private boolean discardsFrames;
 
   private SimulatedConnection(
-      SimulatedTransport transport, String peerHost, Endpoint serverEndpoint) {
+      SimulatedTransport transport,
+      String peerHost,
+      Endpoint serverEndpoint,
+      long earliestSendNanos) {
     this.serverEndpoint = serverEndpoint;
     this.transport = transport;
     this.outbound =
@@ -37,13 +40,14 @@ final class SimulatedConnection implements Connection {
                 transport.process().getHost(),
                 peerHost,
                 () -> peer == null,
-                () -> transport.network().isServerBlocked(serverEndpoint));
+                () -> transport.network().isServerBlocked(serverEndpoint),
+                earliestSendNanos);
     transport.process().getConnections().add(this);
   }
 
   static Connection openConnection(
       SimulatedTransport transport, Endpoint endpoint, ConnectionHandler handler) {
-    SimulatedConnection client = new SimulatedConnection(transport, endpoint.host(), endpoint);
+    SimulatedConnection client = new SimulatedConnection(transport, endpoint.host(), endpoint, 0);
     client.handler = handler;
     transport.network().countOpenedConnection();
     client.outbound.sendPacket(
@@ -123,9 +127,13 @@ final class SimulatedConnection implements Connection {
   }
 
   private void acceptBy(SimulatedNetwork.Listener listener) {
+    String host = transport.process().getHost();
     SimulatedConnection server =
         new SimulatedConnection(
-            listener.transport(), transport.process().getHost(), serverEndpoint);
+            listener.transport(),
+            host,
+            serverEndpoint,
+            transport.network().computeFirstReplyNanos(host, serverEndpoint));
     server.peer = this;
     peer = server;
     listener

@@ -24,6 +24,8 @@ public final class SimulatedNetwork {
 
   private record Partition(BiPredicate<String, String> blocksPath, long endNanos) {}
 
+  private record ReplyDelay(int serverPort, Duration delay, long endNanos) {}
+
   private static final double LOSS_PROBABILITY = 0.1;
   private static final int FIRST_EPHEMERAL_PORT = 32_768;
 
@@ -34,6 +36,7 @@ public final class SimulatedNetwork {
   private final Set<String> hostsWithRejectedProbes = new HashSet<>();
   private final Map<Endpoint, Long> blockEndNanosByServer = new HashMap<>();
   private final Map<InetSocketAddress, SimulatedDatagramTransport> datagramPorts = new HashMap<>();
+  private final Map<String, ReplyDelay> replyDelaysByClient = new HashMap<>();
   private final FaultPeriod datagramLoss;
   private final FaultPeriod packetLoss;
   private final FaultPeriod probeLoss;
@@ -97,7 +100,7 @@ public final class SimulatedNetwork {
 
   /** Creates one direction of a TCP connection. */
   public Pipe createPipe(String sourceHost, String destinationHost) {
-    return createPipe(sourceHost, destinationHost, () -> false, () -> false);
+    return createPipe(sourceHost, destinationHost, () -> false, () -> false, 0);
   }
 
   /**
@@ -107,7 +110,8 @@ public final class SimulatedNetwork {
       String sourceHost,
       String destinationHost,
       BooleanSupplier isConnecting,
-      BooleanSupplier isBlocked) {
+      BooleanSupplier isBlocked,
+      long earliestSendNanos) {
     return new Pipe(
         events,
         () ->
@@ -115,7 +119,27 @@ public final class SimulatedNetwork {
                 && canDeliver(sourceHost, destinationHost)
                 && (!isConnecting.getAsBoolean() || canDeliver(destinationHost, sourceHost)),
         () -> packetLoss.drawFailure(LOSS_PROBABILITY),
-        () -> delayEndNanos);
+        () -> Math.max(delayEndNanos, earliestSendNanos));
+  }
+
+  /**
+   * For {@code duration}, each connection that {@code clientHost} opens to a {@code serverPort}
+   * gets no reply until {@code delay} after it was accepted.
+   */
+  public void delayFirstReplies(
+      String clientHost, int serverPort, Duration delay, Duration duration) {
+    replyDelaysByClient.put(
+        clientHost, new ReplyDelay(serverPort, delay, events.getNowNanos() + duration.toNanos()));
+  }
+
+  /** Returns the earliest time of a reply on a connection that is accepted now. */
+  long computeFirstReplyNanos(String clientHost, Endpoint server) {
+    ReplyDelay fault = replyDelaysByClient.get(clientHost);
+    return fault != null
+            && fault.serverPort() == server.port()
+            && events.getNowNanos() < fault.endNanos()
+        ? events.getNowNanos() + fault.delay().toNanos()
+        : 0;
   }
 
   boolean isServerBlocked(Endpoint server) {

@@ -12,6 +12,7 @@ import io.keyflow.tests.simulation.cluster.SimulatedMemberOperator;
 import io.keyflow.tests.simulation.cluster.SimulatedOperator;
 import io.keyflow.tests.simulation.fault.DiskFaults;
 import io.keyflow.tests.simulation.fault.FaultSchedule;
+import io.keyflow.tests.simulation.fault.HandoffFaults;
 import io.keyflow.tests.simulation.workload.CallService;
 import io.keyflow.tests.simulation.workload.JobShape;
 import io.keyflow.testsupport.runtime.EventQueue;
@@ -61,6 +62,10 @@ public record RandomSimulation(long seed, int workerCount) {
   /** A billion runs from this seed are like those with cold keys, and some keys have long lists. */
   public static final long FIRST_LIST_SEED = 8_000_000_000L;
 
+  /** A billion runs from this seed start with a period of {@link HandoffFaults}. */
+  public static final long FIRST_HANDOFF_SEED = 9_000_000_000L;
+
+  private static final Duration HANDOFF_FAULT_PERIOD = Duration.ofSeconds(20);
   private static final Duration FAULT_PERIOD = Duration.ofSeconds(10);
 
   /** What one or several runs have exercised. */
@@ -129,6 +134,9 @@ public record RandomSimulation(long seed, int workerCount) {
       if (events.drawBoolean(0.8)) {
         driver.waitUntilServing(1);
       }
+      if (hasHandoffFaults()) {
+        new HandoffFaults(cluster).runFaults(HANDOFF_FAULT_PERIOD);
+      }
       var schedule = new FaultSchedule(cluster, hasFrequentMoves());
       if (hasColdKeys()
           ? seed % 5 == 1
@@ -186,6 +194,10 @@ public record RandomSimulation(long seed, int workerCount) {
     }
   }
 
+  private boolean hasHandoffFaults() {
+    return seed / 1_000_000_000 == FIRST_HANDOFF_SEED / 1_000_000_000;
+  }
+
   private boolean hasWindows() {
     return seed / 1_000_000_000 == FIRST_WINDOW_SEED / 1_000_000_000;
   }
@@ -213,6 +225,9 @@ public record RandomSimulation(long seed, int workerCount) {
   }
 
   private boolean hasDeployments() {
+    if (hasHandoffFaults()) {
+      return false;
+    }
     if (hasCalls() || hasWindows()) {
       return seed / 2 % 2 == 0;
     }
@@ -241,7 +256,7 @@ public record RandomSimulation(long seed, int workerCount) {
   }
 
   private boolean hasFrequentMoves() {
-    return seed % 3 == 0;
+    return seed % 3 == 0 || hasHandoffFaults();
   }
 
   private JobShape drawShape(RandomGenerator random) {
@@ -304,6 +319,14 @@ public record RandomSimulation(long seed, int workerCount) {
       settings.putAll(ClusterSpec.COLD_KEYS);
     }
     RandomGenerator random = events.getRandom();
+    if (hasHandoffFaults()) {
+      settings.put("checkpoint.backups", "true");
+      drawSetting.accept("checkpoint.save-interval", List.of("125ms", "250ms", "1s"));
+      // A worker without a sink or a split has no output, so it leaves before that is saved.
+      var shape = new JobShape(random.nextBoolean(), random.nextBoolean(), seed % 3 == 0);
+      return new ClusterSpec(
+          random.nextInt(3, 6), random.nextInt(1, 3), random.nextInt(1, 3), shape, settings);
+    }
     return new ClusterSpec(
         workerCount == 0 ? events.drawElement(List.of(1, 2, 3, 3, 4, 4, 5, 7)) : workerCount,
         random.nextInt(1, 4),
