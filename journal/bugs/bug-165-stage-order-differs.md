@@ -15,6 +15,7 @@ A worker whose graph has other stages, or an edge against that order, reports th
 | Sort by name | Workers of 0.3.0 use the declared order, and it would change the default view |
 
 **Limit.** No check can prove that two processes' functions are equal. A job that derives their behavior from an iteration order is still wrong.
+A second tester found that the default view still differs between workers if one stage declares its views in a varying order. That is open as `default-view-order`: the log would have to name the default view.
 
 **Cost.** None for a job with a fixed order.
 

@@ -8,7 +8,7 @@ package io.keyflow.api;
 public interface Job {
   /**
    * Declares sources, stages, views and sinks. Every node calls it and must obtain the same graph,
-   * in any order of declaration.
+   * in any order of its stages. The views of one stage must have a fixed order.
    */
   void define(JobBuilder job);
 }

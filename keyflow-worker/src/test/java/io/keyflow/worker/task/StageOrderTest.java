@@ -5,10 +5,13 @@ import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException
 
 import io.keyflow.api.EventStream;
 import io.keyflow.api.JobBuilder;
+import io.keyflow.api.Stage;
+import io.keyflow.api.codec.Codecs;
 import io.keyflow.api.graph.Edge;
 import io.keyflow.api.graph.JobGraph;
 import io.keyflow.api.graph.KeyedEdge;
 import io.keyflow.api.graph.StageNode;
+import io.keyflow.testsupport.ExpectedFailure;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -41,7 +44,25 @@ class StageOrderTest {
     }
   }
 
-  private static EventStream<String> addStage(EventStream<String> input, String name) {
+  @Test
+  @ExpectedFailure(bug = "default-view-order", message = "the default view")
+  void selectsOneDefaultViewForEveryOrderOfAStagesViews() {
+    assertThat(findDefaultView(List.of("b", "a")))
+        .as("the default view")
+        .isEqualTo(findDefaultView(List.of("a", "b")));
+  }
+
+  private static String findDefaultView(List<String> viewNames) {
+    JobGraph declared =
+        JobBuilder.buildGraph(
+            job -> {
+              Stage<String> stage = addStage(job.readJson("input", String.class), "first");
+              viewNames.forEach(name -> stage.withView(name, Codecs.STRING, _ -> name));
+            });
+    return StageOrder.sortStages(declared, List.of("first")).getViewNames().getFirst();
+  }
+
+  private static Stage<String> addStage(EventStream<String> input, String name) {
     return input
         .keyBy(String.class, text -> text)
         .<String>process(name, (text, context) -> context.emit(text));
