@@ -52,6 +52,7 @@ public final class CheckpointController implements LeaderComponent {
   private final CommandWriter writer;
   private final UploadReporter uploads;
   private final LogCompactor compactor;
+  private final DeploymentSaver deploymentSaver;
 
   /** The latest allocation that this leader has proposed. */
   private AllocateCheckpoint allocation = AllocateCheckpoint.getDefaultInstance();
@@ -79,6 +80,7 @@ public final class CheckpointController implements LeaderComponent {
     lifecycle = new BarrierLifecycle(context, membership, schedule, history);
     uploads = lifecycle.getUploadReporter();
     compactor = lifecycle.getCompactor();
+    deploymentSaver = new DeploymentSaver(context, membership, uploads::requestCheckpoint);
     writer = new CommandWriter(context);
     lastUsedId = context.getMetadata().getLastCheckpointId();
   }
@@ -86,6 +88,10 @@ public final class CheckpointController implements LeaderComponent {
   /** Returns the part that runs in an earlier phase of each step. */
   public LeaderComponent getLifecycle() {
     return lifecycle;
+  }
+
+  public DeploymentSaver getDeploymentSaver() {
+    return deploymentSaver;
   }
 
   /** See {@link UploadReporter#requestCheckpoint}. */
@@ -287,6 +293,7 @@ public final class CheckpointController implements LeaderComponent {
   public void collectWaitReasons(List<WaitReason> reasons) {
     uploads.collectWaitReasons(reasons);
     compactor.collectWaitReasons(reasons);
+    deploymentSaver.collectWaitReasons(reasons);
     membership.getMembers().stream()
         .filter(this::isAheadOfLog)
         .findFirst()

@@ -160,7 +160,11 @@ final class Deployment {
         if (!isRunning) {
           changePhase(DeploymentPhase.REPLACED, "A later deployment has replaced the job.");
         } else if (hasStarted(context, membership)) {
-          changePhase(DeploymentPhase.DEPLOYED, describeStart(context));
+          if (checkpoints.getDeploymentSaver().isJobSaved()) {
+            changePhase(DeploymentPhase.DEPLOYED, describeStart(context));
+          } else {
+            message = "the new job is not saved in the checkpoint store yet";
+          }
         }
       }
       case CHECKED, DEPLOYED, REPLACED, REFUSED -> {}

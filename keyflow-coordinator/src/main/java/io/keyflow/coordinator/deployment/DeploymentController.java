@@ -71,6 +71,7 @@ public final class DeploymentController implements LeaderComponent {
         new DeploymentStatus(
             id,
             Deployment.hasStarted(context, membership)
+                    && checkpoints.getDeploymentSaver().isJobSaved()
                 ? DeploymentPhase.DEPLOYED
                 : DeploymentPhase.STARTING,
             List.of(),

@@ -14,6 +14,7 @@ import io.keyflow.protocol.control.AttemptPlan;
 import io.keyflow.protocol.manifest.InputPosition;
 import io.keyflow.protocol.manifest.SplitId;
 import io.keyflow.protocol.manifest.SplitPosition;
+import io.keyflow.protocol.manifest.StageWatermark;
 import io.keyflow.protocol.metadata.ClusterMetadata;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -35,6 +36,10 @@ final class AttemptPlans {
   private final long startReadUpToMillis;
   private final boolean hasCatchUpOffsets;
   private final List<String> addedStages;
+
+  /** An added stage can have the name of a dropped one, whose clocks the checkpoint still has. */
+  private final List<StageWatermark> startClocks;
+
   private final long segmentGeneration;
 
   /**
@@ -58,6 +63,10 @@ final class AttemptPlans {
             .flatMap(member -> member.getSplitsList().stream())
             .collect(groupingBy(SplitId::getSource, TreeMap::new, toList()));
     addedStages = MetadataQueries.listAddedStages(metadata);
+    startClocks =
+        startInput.getWatermarksList().stream()
+            .filter(clocks -> !addedStages.contains(clocks.getStage()))
+            .toList();
     segmentGeneration =
         metadata.getCheckpointsCount() == 0
             ? 0
@@ -97,6 +106,8 @@ final class AttemptPlans {
             startInput.toBuilder()
                 .setJobTimeMillis(startJobMillis + context.getMillisSince(startNanos))
                 .setAwaitsMemoryCheck(awaitsMemoryCheck)
+                .clearWatermarks()
+                .addAllWatermarks(startClocks)
                 .clearSplits()
                 .addAllSplits(listStartPositions(worker)));
   }

@@ -4,6 +4,7 @@ import io.keyflow.coordinator.balance.LoadMonitor;
 import io.keyflow.coordinator.checkpoint.CheckpointController;
 import io.keyflow.coordinator.checkpoint.CheckpointImport;
 import io.keyflow.coordinator.checkpoint.CheckpointRetention;
+import io.keyflow.coordinator.checkpoint.DeploymentSaver;
 import io.keyflow.coordinator.leader.CommandWriter;
 import io.keyflow.coordinator.leader.LeaderComponent;
 import io.keyflow.coordinator.leader.LeaderContext;
@@ -45,6 +46,7 @@ public final class OperatorCommands implements LeaderComponent {
   private final Set<WorkerSession> acceptedDrains = new HashSet<>();
 
   private @Nullable CheckpointImport currentImport;
+  private boolean isImportAdmitted;
 
   OperatorCommands(
       LeaderContext context,
@@ -159,6 +161,7 @@ public final class OperatorCommands implements LeaderComponent {
           OperationException.Reason.REJECTED,
           "The restore changed nothing, because an election, a deployment or another restore came first. Check `keyflow status` before you repeat it.");
     }
+    isImportAdmitted = false;
     currentImport = new CheckpointImport(context, minimumCheckpointId, importer);
     return currentImport.getResult();
   }
@@ -188,8 +191,16 @@ public final class OperatorCommands implements LeaderComponent {
   @Override
   @SuppressWarnings("NullAway") // Null is the only value of a CompletableFuture<Void>.
   public void advance() {
+    // Both allocate a checkpoint of the stopped job, so they take turns.
+    DeploymentSaver saver = checkpoints.getDeploymentSaver();
+    if (!isImporting() || !isImportAdmitted) {
+      saver.advance(isImporting());
+    }
     if (currentImport != null && isImporting()) {
-      currentImport.advance();
+      isImportAdmitted |= saver.admitsImport();
+      if (isImportAdmitted) {
+        currentImport.advance();
+      }
     }
     // Completing a future can add a waiter.
     for (Waiter waiter : List.copyOf(waiters)) {
@@ -231,7 +242,9 @@ public final class OperatorCommands implements LeaderComponent {
   }
 
   private CompletableFuture<PinnedCheckpoint> pinFinalCheckpoint() {
-    return waitUntil(() -> membership.getMembers().isEmpty())
+    return waitUntil(
+            () ->
+                membership.getMembers().isEmpty() && checkpoints.getDeploymentSaver().isJobSaved())
         .thenCompose(
             _ ->
                 pinCheckpoint(

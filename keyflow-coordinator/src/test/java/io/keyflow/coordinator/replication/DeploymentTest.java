@@ -174,13 +174,28 @@ class DeploymentTest {
   @Test
   void namesAnAddedStageInRecoveriesUntilACheckpointHasIt() {
     cluster.workers.forEach(worker -> worker.alignmentTime = Duration.ofMillis(500));
-    var _ = deployJob(Map.of());
+    startNewJob();
 
     assertThat(restartAttempt().getAddedStagesList()).containsExactly("first");
 
     long restoredId = cluster.getReplicatedId();
     cluster.waitUntil(() -> cluster.getReplicatedId() > restoredId);
     assertThat(restartAttempt().getAddedStagesList()).isEmpty();
+  }
+
+  @Test
+  void startsAnAddedStageWithoutTheClocksOfADroppedOneWithItsName() {
+    var _ = deployJob(Map.of());
+    cluster.workers.getFirst().heldStage = "first";
+    discardsHeldEvents = true;
+    String id = startDeployment(Map.of("stage", "second"), Set.of("first"));
+    cluster.waitUntil(() -> getStatus(id).phase() == DeploymentPhase.STARTING);
+
+    var _ = waitForOutcome(startDeployment(Map.of("stage", "first"), Set.of("second")));
+
+    AttemptPlan plan = cluster.workers.getFirst().getLatestPlan();
+    assertThat(plan.getAddedStagesList()).containsExactly("first");
+    assertThat(plan.getInput().getWatermarksList()).isEmpty();
   }
 
   @Test
@@ -228,7 +243,10 @@ class DeploymentTest {
     cluster.waitUntil(() -> cluster.getReplicatedId() > 0);
     cluster.workers.getFirst().alignmentTime = Duration.ofHours(1);
 
-    assertThat(deployJob(Map.of()).phase()).isEqualTo(DeploymentPhase.DEPLOYED);
+    String id = startNewJob();
+    cluster.workers.getFirst().alignmentTime = Duration.ofMillis(10);
+
+    assertThat(waitForOutcome(id).phase()).isEqualTo(DeploymentPhase.DEPLOYED);
   }
 
   @Test
@@ -251,7 +269,7 @@ class DeploymentTest {
   @Test
   void keepsEarlierJarsOnlyWhileACheckpointNamesThem() {
     for (int index = 0; index < 5; index++) {
-      assertThat(deployJob(Map.of()).phase()).isEqualTo(DeploymentPhase.DEPLOYED);
+      startNewJob();
     }
     cluster.events.runFor(Duration.ofSeconds(1));
     assertThat(countJars()).isEqualTo(5);
@@ -315,6 +333,16 @@ class DeploymentTest {
     worker.report.getFailureBuilder().setKind(AttemptFailure.Kind.KIND_CHANNEL);
     cluster.waitUntil(() -> worker.report.getAttempt() > attempt);
     return worker.getLatestPlan();
+  }
+
+  /** Returns the ID of a deployment whose job serves, and is not saved yet. */
+  private String startNewJob() {
+    String id = startDeployment(Map.of(), Set.of());
+    cluster.waitUntil(
+        () ->
+            getStatus(id).phase() == DeploymentPhase.STARTING
+                && MetadataQueries.isServing(cluster.getMetadata()));
+    return id;
   }
 
   private DeploymentStatus deployJob(Map<String, String> parameters) {

@@ -78,12 +78,14 @@ public final class DeploymentChecker {
   public void checkCommit(ClusterMetadata metadata) {
     recordRevision(JobRevision.of(metadata.getJob()));
     if (metadata.getCheckpointsCount() > 0) {
-      // A restore imports the previous durable checkpoint, in an attempt without workers.
       CompletedCheckpoint durable = MetadataQueries.getDurableCheckpoint(metadata);
       durableOrigin =
           originsByCheckpoint.computeIfAbsent(
               durable.getCheckpointId(),
-              _ -> originsByAttempt.getOrDefault(durable.getAttempt(), durableOrigin));
+              _ ->
+                  originsByAttempt.containsKey(durable.getAttempt())
+                      ? originsByAttempt.get(durable.getAttempt())
+                      : continueDurableOrigin(metadata));
     }
     Attempt attempt = metadata.getAttempt();
     if (attempt.getAssignment().getWorkersCount() > 0
@@ -95,6 +97,21 @@ public final class DeploymentChecker {
           metadata.getReplicatedCheckpoint().getCheckpointId(),
           originsByAttempt.get(attempt.getNumber()));
     }
+  }
+
+  /**
+   * In an attempt without workers, a restore or a deployment saves the previous durable checkpoint
+   * again. It must not have the events of an audit stage that was dropped since (J5).
+   */
+  private Origin continueDurableOrigin(ClusterMetadata metadata) {
+    AuditStart audit = durableOrigin.audit();
+    boolean isContinued =
+        audit != null
+            && JobSchema.fromBytes(metadata.getJob().getSchema().toByteArray())
+                .findStage(AuditStage.NAME)
+                .filter(stage -> stage.generation() == audit.generation())
+                .isPresent();
+    return new Origin(durableOrigin.jobIndex(), isContinued ? audit : null);
   }
 
   JobRevision getRevision(long attempt) {
