@@ -2,7 +2,9 @@ package io.keyflow.tests.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.keyflow.testsupport.ExpectedFailure;
 import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -17,5 +19,15 @@ class HandoffSimulationTest {
             .runSimulation(_ -> {});
 
     assertThat(coverage.switchedHandoffCount()).isPositive();
+  }
+
+  /** M7. Any change of the schedule can make this seed miss the case. */
+  @Test
+  @ExpectedFailure(
+      bug = "protection-lowered-after-join",
+      message = "lowers the protection",
+      intermittent = true)
+  void keepsTheBackupsOfAJoinedWorkerThroughAnElectionAndTheNextHandoff() {
+    keepsEveryInvariantWithLateBackupLinks(61);
   }
 }
