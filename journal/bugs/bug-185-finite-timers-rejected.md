@@ -9,3 +9,6 @@ A task stores up to 65,536 depths. Beyond that, and only after one chain has rea
 A periodic timer that ignores the final watermark still fires 100 more times, as documented, and a recovery restarts that count.
 
 `BoundedInputTest.rejectsNoTimerOfAShortChain` shows it, and the script passes.
+
+A second tester (a model) showed with `periodic_timer_never_ends.py` that the first fix could keep a job from finishing: distant timers filled the stored depths, so no chain reached the limit.
+A full map now drops its shallowest and latest timer instead of the new one (`TimerChainLimitTest`).

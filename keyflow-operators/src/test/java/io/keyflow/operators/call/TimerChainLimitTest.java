@@ -5,19 +5,20 @@ import static org.assertj.core.api.Assertions.assertThat;
 import org.junit.jupiter.api.Test;
 
 class TimerChainLimitTest {
-  private static final int KEY_COUNT = 66_000;
+  private static final int KEY_COUNT = 2000;
 
   @Test
-  void endsMoreEndlessChainsThanItHasDepthsFor() {
+  void endsPeriodicTimersThatFirstRegisterADistantOne() {
     var limit = new TimerChainLimit();
     int endedCount = 0;
-    for (long round = 0; round <= TimerChainLimit.MAX_CHAIN_LENGTH; round++) {
+
+    for (int round = 0; round <= TimerChainLimit.MAX_CHAIN_LENGTH; round++) {
       for (int key = 0; key < KEY_COUNT; key++) {
-        TimerChainLimit.Link link = limit.beginCall(Integer.toString(key), round);
+        TimerChainLimit.Link link = limit.beginCall("key-" + key, round);
         if (link.isLast()) {
           endedCount++;
-          assertThat(round).isEqualTo(TimerChainLimit.MAX_CHAIN_LENGTH);
         } else {
+          link.addSuccessor(1_000_000 + round);
           link.addSuccessor(round + 1);
         }
         limit.finishCall(link);
