@@ -17,3 +17,9 @@ The first version wrote it before the cluster had its ID, so only the same leade
 
 **Test.** `RestoredBoundsTest`, `InputRangeScenarioTest.checkpointsKeepTheResolvedStart` and `latestOffsetsOfAnAwaitedTopicAreItsBeginningOnTheNextLeader`. `InputRangeIT` expected the skip, and now expects the records.
 On real processes: `restore_empty_with_starting_offsets.py`, `restore_skips_input_of_added_source.py` and `latest_start_before_topic_exists.py`.
+
+A second tester (a model) showed with `empty_restore_ignores_starting_offsets.py` that the first fix made `restore --empty` read the whole history of another topic, because no recorded start matched it.
+Such a source now resolves its start again, after a confirmation (`RestoredBoundsTest.resolvesTheStartAgainIfTheReplacedStateHasReadAnotherTopic`).
+
+Still open, as bug 261: a position does not record which `StartingOffsets` gave its start, so a change from `timestamp(...)` to `latest()` repeats the earlier start.
+Letting `--skip-missing-input` resolve it again was rejected: that option is also needed after retention, and would then bring this bug back.

@@ -86,7 +86,9 @@ final class RestoredBounds {
                 .filter(split -> !ownIds.contains(split.getId()))
                 .toList();
         own.addAll(StartPositions.repeatStarts(getSource(node), missing, read));
-        return node.isBounded() ? concatenate(own, addEndOffsets(node, job, own)) : own;
+        if (!own.isEmpty()) {
+          return node.isBounded() ? concatenate(own, addEndOffsets(node, job, own)) : own;
+        }
       }
       if (own.isEmpty()) {
         return resolveStart(node, read);

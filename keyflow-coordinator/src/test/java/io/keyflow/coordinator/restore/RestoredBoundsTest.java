@@ -18,6 +18,7 @@ import io.keyflow.protocol.manifest.SplitPosition;
 import io.keyflow.protocol.manifest.StageWatermark;
 import io.keyflow.protocol.metadata.ClusterMetadata;
 import io.keyflow.protocol.ownership.ClusterLocation;
+import io.keyflow.testsupport.ExpectedFailure;
 import io.keyflow.testsupport.connector.SimulatedSource;
 import io.keyflow.testsupport.connector.SimulatedStore;
 import io.keyflow.testsupport.runtime.EventQueue;
@@ -75,6 +76,26 @@ class RestoredBoundsTest {
         .hasMessageContainingAll("--skip-missing-input", "split 0: offsets 0 to 9");
     assertThat(completeNewSource(false, createRequest(isEmpty, true)))
         .containsExactly("10-", "10-");
+  }
+
+  @Test
+  void resolvesTheStartAgainIfTheReplacedStateHasReadAnotherTopic() throws IOException {
+    previous = createInput(createPosition(9).setStartOffset(4).setIdentity("other")).build();
+
+    assertThatThrownBy(() -> completeNewSource(false, createRequest(true, false)))
+        .hasMessageContaining("--skip-missing-input");
+    assertThat(completeNewSource(false, createRequest(true, true))).containsExactly("10-", "10-");
+  }
+
+  @Test
+  @ExpectedFailure(bug = "261", message = "the start of the changed job")
+  void appliesStartingOffsetsThatHaveChangedSinceTheFirstStart() throws IOException {
+    // StartingOffsets.timestamp has selected offset 0.
+    previous = createInput(createPosition(9).setStartOffset(0)).build();
+
+    assertThat(completeNewSource(false, createRequest(true, true)))
+        .as("the start of the changed job")
+        .contains("10-");
   }
 
   @Test
