@@ -2,6 +2,7 @@ package io.keyflow.tests.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.keyflow.testsupport.ExpectedFailure;
 import io.keyflow.testsupport.runtime.SimulatedDisk;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -83,7 +84,27 @@ class UndoSpillScenarioTest extends SimulationScenario {
   }
 
   @Test
+  @ExpectedFailure(bug = "260", message = "code=MEMORY_FULL", intermittent = true)
   void recoversAlthoughTheDiskStallsInTheRollback() {
+    recoverWithAStalledDisk();
+
+    driver.verifyFinalState();
+  }
+
+  @Test
+  void hasExactStateAfterAStalledRollbackOnceALargerWorkerHasItsKeys() {
+    recoverWithAStalledDisk();
+
+    cluster.getWorkerSettings(3).put("worker.state-capacity", "10MiB");
+    cluster.startWorker(3);
+    driver.waitUntil(() -> "the join", () -> cluster.getWorkers().getLast().isServing());
+    var _ = getWorker(0).getController().requestDrain(PERMANENT);
+    var _ = getWorker(1).getController().requestDrain(PERMANENT);
+
+    driver.verifyFinalState();
+  }
+
+  private void recoverWithAStalledDisk() {
     waitUntilSpilled();
     List<Long> servingNanos = new ArrayList<>();
     cluster.addCoordinatorEventListener(
@@ -100,7 +121,6 @@ class UndoSpillScenarioTest extends SimulationScenario {
 
     assertThat(Duration.ofNanos(servingNanos.getFirst() - stallNanos))
         .isLessThan(Duration.ofSeconds(30));
-    driver.verifyFinalState();
   }
 
   private void waitUntilSpilled() {

@@ -10,6 +10,7 @@ import io.keyflow.api.JobBuilder;
 import io.keyflow.api.codec.Codecs;
 import io.keyflow.api.state.ValueStateDescriptor;
 import io.keyflow.api.time.EventTime;
+import io.keyflow.api.time.TimeDomain;
 import io.keyflow.testsupport.ExpectedFailure;
 import io.keyflow.worker.dataflow.CountingJob.Event;
 import io.keyflow.worker.memory.MemoryLimits;
@@ -41,6 +42,37 @@ class DataflowMemoryPauseTest {
     answerPendingCalls();
 
     cluster.waitUntil(() -> cluster.sumCounts(COUNTING_STAGE) == EVENT_COUNT);
+  }
+
+  @Test
+  @ExpectedFailure(bug = "260", message = "the stage's watermark")
+  void readsThePartitionWhoseWatermarkWouldFreeTheState() {
+    var eventTime = EventTime.of(Event::time, Duration.ZERO).withIdleTimeout(Duration.ofHours(1));
+    cluster.startJob(
+        job ->
+            readEvents(job)
+                .withEventTime(eventTime)
+                .keyBy(Event.class, Event::key)
+                .process(
+                    "timers",
+                    (event, context) -> context.registerTimer(TimeDomain.EVENT_TIME, event.time())),
+        1,
+        Map.of("source.time-jump-delay", "500ms"));
+    long timeMillis = cluster.events.getWallMillis() - 60_000;
+    cluster.source.appendRecord(1, new Event(KEY, "", timeMillis).toJson());
+    for (int index = 0; index < 5000; index++) {
+      cluster.source.appendRecord(0, new Event(KEY, "", timeMillis + index).toJson());
+    }
+    cluster.advanceMillis(3000);
+    limitCapacity((long) (measureStateBytes() / 0.91));
+
+    cluster.source.appendRecord(1, new Event(KEY, "", timeMillis + 900).toJson());
+    cluster.advanceMillis(20_000);
+
+    cluster.takeCheckpoint();
+    assertThat(cluster.saved.getClocks("timers").getEventTimeMillis())
+        .as("the stage's watermark")
+        .isGreaterThan(timeMillis);
   }
 
   @Test

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.keyflow.api.time.EventTime;
 import io.keyflow.protocol.manifest.SplitPosition;
+import io.keyflow.testsupport.ExpectedFailure;
 import io.keyflow.worker.shuffle.Watermark;
 import java.time.Duration;
 import java.util.SplittableRandom;
@@ -72,7 +73,7 @@ class SplitWatermarkTest {
   }
 
   @Test
-  void givesABackfillAWatermarkAfterTheJumpDelayDespiteWrongFirstAndLastRecords() {
+  void givesABackfillAWatermarkAfterTheJumpDelayDespiteWrongRecordsThatCorrectOnesFollow() {
     addEvent(BACKLOG_START + 47 * HOUR);
     for (int index = 0; index <= 100; index++) {
       addEvent(BACKLOG_START + index);
@@ -346,6 +347,32 @@ class SplitWatermarkTest {
     pauseFor(POLL_INTERVAL);
 
     assertThat(getWatermark()).isBetween(start + 38_000 * HOUR, start + 40_000 * HOUR);
+  }
+
+  @Test
+  @ExpectedFailure(bug = "262", message = "the watermark after the gap")
+  void passesAGapThatTheRecordsOfAFullStateHaveFollowed() {
+    for (int index = 0; index < 6000; index++) {
+      addEvent(BACKLOG_START + (index < 500 ? 0 : HOUR) + 10L * index);
+    }
+
+    pauseFor(10 * JUMP_DELAY);
+
+    assertThat(getWatermark())
+        .as("the watermark after the gap")
+        .isGreaterThan(BACKLOG_START + HOUR);
+  }
+
+  @Test
+  @ExpectedFailure(bug = "wrong-clock-in-memory-pause", message = "the watermark after the pause")
+  void trustsNoLongRunOfWrongRecordsThatPrecedesAPauseForMemory() {
+    for (int index = 0; index < 30_000; index++) {
+      addEvent(BACKLOG_START + (index < 3000 ? 0 : 24 * HOUR) + index);
+    }
+
+    pauseFor(10 * JUMP_DELAY);
+
+    assertThat(getWatermark()).as("the watermark after the pause").isLessThan(BACKLOG_START + HOUR);
   }
 
   private void pauseFor(long durationMillis) {
