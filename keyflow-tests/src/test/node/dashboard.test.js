@@ -224,6 +224,16 @@ test("removes the token and the data at sign-out", async () => {
   assert.doesNotMatch(page.url() + (await page.content()), /worker-1|1Z001/);
 });
 
+test("signs out while its own coordinator is unreachable (expected failure 239)", async () => {
+  await openDashboard(await fetchLeaderUrl());
+  await page.route((url) => url.pathname === "/", (route) => route.abort());
+
+  await page.press("#sign-out", "Enter");
+
+  const signInForm = page.locator("#sign-in").waitFor({ timeout: 3000 });
+  await assert.rejects(signInForm, { name: "TimeoutError" }, "The test of known issue 239 passed. Remove the README's entry.");
+});
+
 test("labels the records that sources read apart from the events that stages process", async () => {
   const status = await openWithWorkers(1);
   status.records_per_second = 100;

@@ -8,6 +8,7 @@ import io.keyflow.query.backend.ReadPendingException;
 import io.keyflow.query.backend.ReadResult;
 import io.keyflow.query.backend.ReadWait;
 import io.keyflow.runtime.security.NodeSecurity;
+import io.keyflow.testsupport.ExpectedFailure;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
@@ -54,6 +55,28 @@ class WaitingReadTest {
     for (int index = 0; index < 300; index++) {
       assertThat(connection.readReply()).startsWith("{\"key\":\"w" + index + "\"");
       assertThat(connection.readReply()).startsWith("{\"key\":\"k" + index + "\"");
+    }
+  }
+
+  @Test
+  @ExpectedFailure(bug = "214", message = "the waiting reads of another client")
+  void freesTheWaitingReadsOfAClientThatReadsNoReplies() throws Exception {
+    var settings =
+        Map.of("thread-count", "1", "max-buffered-size", "16MiB", "request-timeout", "300ms");
+    try (var strictNode = new FakeNode(settings, NodeSecurity.DISABLED);
+        var paused = new RawConnection(strictNode.getAddress().getRespEndpoint())) {
+      strictNode.setLargeValueLength(8000);
+      var pausedWait = new FakeWait(strictNode, "w");
+      int acceptedCount = startWaitingReads(paused, "w");
+      pausedWait.endWait();
+      Thread.sleep(3000);
+
+      var _ = new FakeWait(strictNode, "other");
+      try (var other = new RawConnection(strictNode.getAddress().getRespEndpoint())) {
+        assertThat(startWaitingReads(other, "other"))
+            .as("the waiting reads of another client")
+            .isGreaterThan(acceptedCount / 2);
+      }
     }
   }
 
@@ -210,6 +233,16 @@ class WaitingReadTest {
 
     assertThat(connection.readReply()).startsWith("{\"key\":\"w\"");
     assertThat(connection.readReply()).startsWith("{\"key\":\"ahead\"");
+  }
+
+  /** Returns how many the node accepts. */
+  private static int startWaitingReads(RawConnection target, String key) throws IOException {
+    acceptUnorderedReplies(target);
+    int acceptedCount = 0;
+    while (target.executeCommand("KF.GET", key, "large" + SAVED, "cluster").startsWith(":")) {
+      acceptedCount++;
+    }
+    return acceptedCount;
   }
 
   private String readWithShortTimeout() throws IOException {

@@ -32,6 +32,7 @@ import io.keyflow.protocol.manifest.StageWatermark;
 import io.keyflow.routing.KeyGroupRange;
 import io.keyflow.routing.KeyGroups;
 import io.keyflow.runtime.config.ConfigException;
+import io.keyflow.testsupport.ExpectedFailure;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.math.BigDecimal;
@@ -46,6 +47,8 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.jar.JarOutputStream;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -181,6 +184,30 @@ class ExportRoundTripTest {
             OutputRecords.REJECTED_SINK,
             (_, line) -> lines.add(line == null ? "" : new String(line, UTF_8)));
     assertThat(lines).containsExactly("a", "b");
+  }
+
+  @Test
+  @ExpectedFailure(bug = "208", message = "the segments of cold keys")
+  void importMakesKeysColdWhoseStateInMemoryExceedsTheHotSize() throws IOException {
+    // The hot size allows 35 bytes for each key, which suffice only in the temporary file.
+    String state =
+        IntStream.range(0, 30_000)
+            .mapToObj(key -> "{\"stage\":\"s\",\"key\":\"" + key + "\",\"states\":{\"count\":1}}\n")
+            .collect(Collectors.joining());
+
+    runCommand(
+        new ImportCommand(),
+        directory.resolve("imported").toString(),
+        "--state=" + Files.writeString(directory.resolve("state.jsonl"), state),
+        "--unread-source=events",
+        "--hot-size=1MiB",
+        "--temporary-directory=" + directory,
+        "--set=job.jar=" + directory.resolve("job.jar"),
+        "--set=job.class-name=" + TestJob.class.getName());
+
+    assertThat(readManifest("imported").getSegments().getNoncesCount())
+        .as("the segments of cold keys")
+        .isPositive();
   }
 
   @Test

@@ -2,6 +2,7 @@ package io.keyflow.coordinator.config;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.keyflow.api.JobBuilder;
 import io.keyflow.api.connector.Sink;
 import io.keyflow.api.connector.Source;
 import io.keyflow.api.graph.JobGraph;
@@ -10,8 +11,10 @@ import io.keyflow.protocol.manifest.JobCode;
 import io.keyflow.protocol.manifest.JobDescriptor;
 import io.keyflow.protocol.manifest.Manifest;
 import io.keyflow.protocol.ownership.ClusterLocation;
+import io.keyflow.testsupport.ExpectedFailure;
 import io.keyflow.testsupport.connector.SimulatedStore;
 import java.io.IOException;
+import java.lang.reflect.Proxy;
 import java.net.URL;
 import java.net.URLClassLoader;
 import java.util.ArrayList;
@@ -24,6 +27,8 @@ class LoadedJobsTest {
 
   /** For each call of a publisher, its job and whether that job's loader was the context's. */
   private final List<String> calls = new ArrayList<>();
+
+  private Source boundSource;
 
   private final LoadedJobs jobs =
       new LoadedJobs(
@@ -42,7 +47,7 @@ class LoadedJobsTest {
 
             @Override
             public Source createSource(String uri) {
-              throw new AssertionError(uri);
+              return boundSource;
             }
           });
 
@@ -51,6 +56,29 @@ class LoadedJobsTest {
     publishOutput(describeJob("old", "alerts"), describeJob("new", "alerts"));
 
     assertThat(calls).containsExactly("new in its context");
+  }
+
+  @Test
+  @ExpectedFailure(bug = "220", message = "the context class loader of a bound source")
+  void opensABoundSourceWithTheJobsClassLoader() throws IOException {
+    List<ClassLoader> contextLoaders = new ArrayList<>();
+    boundSource =
+        (Source)
+            Proxy.newProxyInstance(
+                Source.class.getClassLoader(),
+                new Class<?>[] {Source.class},
+                (_, _, _) -> {
+                  contextLoaders.add(Thread.currentThread().getContextClassLoader());
+                  return null;
+                });
+    var job = describeJob("new", "alerts").toBuilder();
+    job.getCodeBuilder().putSourceUris("events", "kafka:events");
+
+    var _ = jobs.loadJob(job.build()).sources().get("events").createEnumerator();
+
+    assertThat(contextLoaders)
+        .as("the context class loader of a bound source")
+        .containsOnly(jobClassLoader);
   }
 
   @Test
@@ -87,7 +115,15 @@ class LoadedJobsTest {
               calls.add(job.getFingerprint() + (isInContext ? " in its context" : ""));
             };
     return new JobGraph(
-        List.of(),
+        job.getCode().getSourceUrisCount() == 0
+            ? List.of()
+            : JobBuilder.buildGraph(
+                    builder ->
+                        builder
+                            .readJson("events", String.class)
+                            .keyBy(String.class, key -> key)
+                            .process("keys", (_, _) -> {}))
+                .sources(),
         List.of(),
         List.of(new SinkNode(job.getCode().getParametersOrThrow("sink"), sink)));
   }

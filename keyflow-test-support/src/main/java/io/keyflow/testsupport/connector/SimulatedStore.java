@@ -40,6 +40,7 @@ public final class SimulatedStore implements CheckpointStore {
   private Consumer<String> readListener = _ -> {};
   private Consumer<String> writeListener = _ -> {};
   private Predicate<String> isBackgroundRead = _ -> false;
+  private Predicate<String> isListingDenied = _ -> false;
   private String slowNameSuffix = "";
   private Duration uploadDuration = Duration.ZERO;
   private Duration readDuration = Duration.ZERO;
@@ -159,6 +160,11 @@ public final class SimulatedStore implements CheckpointStore {
     readListener = listener;
   }
 
+  /** Applies to all node views. */
+  public void denyListing(String prefix) {
+    isListingDenied = listed -> listed.startsWith(prefix);
+  }
+
   public void setDeletionListener(Consumer<String> listener) {
     deletionListener = listener;
   }
@@ -218,6 +224,9 @@ public final class SimulatedStore implements CheckpointStore {
   @Override
   public ObjectPage listObjects(String prefix, @Nullable String pageToken) throws IOException {
     startRequest();
+    if ((parent == null ? this : parent).isListingDenied.test(prefix)) {
+      throw new IOException("The store's policy denies listing " + prefix);
+    }
     List<ObjectInfo> page =
         (pageToken == null ? objects.tailMap(prefix, true) : objects.tailMap(pageToken, false))
             .entrySet().stream()

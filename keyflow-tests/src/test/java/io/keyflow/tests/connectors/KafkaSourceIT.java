@@ -6,20 +6,27 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchIOException;
 import static org.awaitility.Awaitility.await;
 
+import io.keyflow.api.JobBuilder;
 import io.keyflow.api.connector.RecordHandler;
 import io.keyflow.api.connector.Source;
 import io.keyflow.api.connector.SourceReader;
 import io.keyflow.api.connector.SplitEnumerator;
 import io.keyflow.api.connector.SplitPosition;
 import io.keyflow.api.connector.SplitUnavailableException;
+import io.keyflow.api.connector.StartingOffsets;
+import io.keyflow.api.graph.SourceNode;
 import io.keyflow.cli.local.KafkaBroker;
 import io.keyflow.connectors.kafka.KafkaSource;
+import io.keyflow.coordinator.source.ComparedSplits;
+import io.keyflow.coordinator.source.StartPositions;
+import io.keyflow.testsupport.ExpectedFailure;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -120,6 +127,29 @@ class KafkaSourceIT implements RecordHandler, SourceContract {
       assertThat(reader.fetchWrittenEndOffsets()).containsExactly(2);
       open.abortTransaction();
     }
+  }
+
+  @Test
+  @ExpectedFailure(bug = "234", message = "Use a later time")
+  void startsAtAFutureTimeAlthoughAPartitionHasBeenEmptied() throws Exception {
+    topic.appendValues(0, List.of("expired"));
+    topic.deleteRecordsBefore(0, 1);
+    var start = StartingOffsets.timestamp(Instant.now().plusSeconds(3600));
+    SourceNode<?> node =
+        JobBuilder.buildGraph(
+                job ->
+                    job.readJson("events", String.class)
+                        .withStartingOffsets(start)
+                        .keyBy(String.class, key -> key)
+                        .process("keys", (_, _) -> {}))
+            .sources()
+            .getFirst();
+    var splits =
+        ComparedSplits.listSplits(Map.of("events", source), "events", List.of(), enumerator);
+
+    var positions = StartPositions.resolvePositions(node, start, source, enumerator, splits);
+
+    assertThat(positions.failure()).isEmpty();
   }
 
   @Test

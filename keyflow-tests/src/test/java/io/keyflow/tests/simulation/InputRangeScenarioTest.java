@@ -17,6 +17,7 @@ import io.keyflow.tests.simulation.fault.FaultKind;
 import io.keyflow.tests.simulation.workload.CountingJob;
 import io.keyflow.tests.simulation.workload.JobRevision;
 import io.keyflow.tests.simulation.workload.JobShape;
+import io.keyflow.testsupport.ExpectedFailure;
 import io.keyflow.testsupport.connector.SimulatedSource;
 import java.time.Duration;
 import java.time.Instant;
@@ -77,6 +78,32 @@ class InputRangeScenarioTest extends SimulationScenario {
     waitForDeployment(deployer.deployJobWithHistory());
 
     verifyFinishedJob();
+  }
+
+  @Test
+  @ExpectedFailure(bug = "233", message = "recent records")
+  void warmUpReadsNothingBeforeTheStartingOffsets() {
+    createPausedCluster(StartingOffsets.latest());
+    for (int round = 0; round < 100; round++) {
+      appendExcludedRecords(cluster.getSource());
+    }
+    driver.waitUntilServing(1);
+
+    waitForDeployment(
+        new SimulatedDeployer(cluster)
+            .deployJob(JobRevision.Audit.LAST, false, JobRevision.Defect.NONE));
+  }
+
+  @Test
+  @ExpectedFailure(bug = "238", message = "the wait reasons of a finished job")
+  void reportsNothingAboutASourceThatIsDeletedAfterItsEnd() {
+    startBoundedJob();
+    waitUntilFinished();
+
+    cluster.getSource().setMissing(true);
+    runForSeconds(60);
+
+    assertThat(driver.getStatus().waitReasons()).as("the wait reasons of a finished job").isEmpty();
   }
 
   @Test

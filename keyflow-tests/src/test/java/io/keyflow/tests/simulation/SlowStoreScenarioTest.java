@@ -9,6 +9,7 @@ import io.keyflow.coordinator.status.WaitReason;
 import io.keyflow.protocol.manifest.CheckpointObject;
 import io.keyflow.protocol.manifest.Manifest;
 import io.keyflow.tests.simulation.cluster.SimulatedWorker;
+import io.keyflow.testsupport.ExpectedFailure;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Duration;
@@ -45,6 +46,21 @@ class SlowStoreScenarioTest extends SimulationScenario {
     takeCheckpointWithSlowUpload(Duration.ofSeconds(15));
 
     assertThat(reportedCodes).isEmpty();
+  }
+
+  @Test
+  @ExpectedFailure(bug = "235", message = "the objects of expired checkpoints")
+  void deletesExpiredCheckpointsWhileOnePrefixIsDenied() {
+    startCluster(3);
+    cluster.getStore().denyListing("segments/");
+    runForSeconds(60);
+    int earlierCount = cluster.getStore().getObjectNames().size();
+
+    runForSeconds(60);
+
+    assertThat(cluster.getStore().getObjectNames().size())
+        .as("the objects of expired checkpoints")
+        .isLessThan(earlierCount * 3 / 2);
   }
 
   @Test
