@@ -225,7 +225,9 @@ test("removes the token and the data at sign-out", async () => {
 });
 
 test("signs out while its own coordinator is unreachable (expected failure 239)", async () => {
-  await openDashboard(await fetchLeaderUrl());
+  await page.goto(await fetchLeaderUrl());
+  await signIn(token);
+  await waitForText("#workers", "worker-1");
   await page.route((url) => url.pathname === "/", (route) => route.abort());
 
   await page.press("#sign-out", "Enter");
