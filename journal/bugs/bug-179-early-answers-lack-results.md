@@ -29,3 +29,8 @@ so each recovery of a job with event-time timers would take about 200 ms longer,
 
 An event that an earlier attempt applied can fail in the replay. A later stage then lacks its result until it is resolved, as it does for any held event, and its `lag_ms` includes it.
 Refusing that stage's changed keys instead would let one failing key stop their reads without a limit.
+
+## The wait exceeds two limits (bug 263, open)
+
+An independent tester (a model) showed with `deployment_waits_for_calls.py` that calls of 3 s make later stages' keys wait 3.2 s at a deployment and 3.1 s after a kill. 0.3.0 took 1.1 and 1.2 s, and could lack results meanwhile.
+The fix stays, because waiting is better than a wrong answer. A deployment may not need the wait, if the replaced job can have shown no result after its last barrier. That has not been checked.
