@@ -17,7 +17,7 @@ Nor were Nexmark's event-time queries, whose first watermark now takes 20 s, or 
 
 ## Tests that changed with a promise
 
-Independent testers (models) compared each changed test up to 43bef1ae with its former version. These check less than before:
+Independent testers (models) compared each changed test with its former version. These check less than before:
 
 | Test | Change |
 |---|---|
@@ -25,4 +25,6 @@ Independent testers (models) compared each changed test up to 43bef1ae with its 
 | `SplitWatermarkTest`, `DataflowLatenessTest` | No longer expect a backfill's watermark after 1 s or 10,000 events (183). One case's wrong last record is now followed by a correct one |
 | `TimerGateTest` | Its two cases of asynchronous calls left with the code, and have no direct successor |
 | `RejectedRecordStoreTest` | No longer checks the order of the records after a lost log |
-| `UndoSpillScenarioTest` | See [bug 260](bugs/bug-260-drifting-partitions-fill-state.md) |
+| `DeploymentTest` | Three cases wait for the new job to serve, or let it complete barriers, because `DEPLOYED` now needs a saved checkpoint (192) |
+| `RandomSimulation` | `source.max-timer-delay` is 3 s or unlimited, and no longer the former default of 30 s |
+| `UndoSpillScenarioTest` | After the stalled rollback, the exact state is required only on a larger worker. On the small ones it is an expected failure, [bug 260](bugs/bug-260-drifting-partitions-fill-state.md) |

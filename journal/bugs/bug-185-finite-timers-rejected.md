@@ -11,4 +11,5 @@ A periodic timer that ignores the final watermark still fires 100 more times, as
 `BoundedInputTest.rejectsNoTimerOfAShortChain` shows it, and the script passes.
 
 A second tester (a model) showed with `periodic_timer_never_ends.py` that the first fix could keep a job from finishing: distant timers filled the stored depths, so no chain reached the limit.
-A full map now drops its shallowest and latest timer instead of the new one (`TimerChainLimitTest`).
+A full map now drops its latest timer instead of the new one (`TimerChainLimitTest`). Dropping the shallowest one failed too: a third tester's chain, which started after the map was full, never got in.
+By the code, a chain is still not ended if each of its rounds registers over 65,536 timers in one task that precede the next round.

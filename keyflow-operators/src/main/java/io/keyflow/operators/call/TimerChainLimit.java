@@ -2,20 +2,17 @@ package io.keyflow.operators.call;
 
 import java.util.ArrayList;
 import java.util.Comparator;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
-import java.util.NavigableSet;
-import java.util.TreeSet;
+import java.util.NavigableMap;
+import java.util.TreeMap;
 
 /**
  * Ends the periodic event-time timers of a stage whose bounded input has ended. At the final
  * watermark each timer is due, so they would never stop. A timer's depth is the number of timers
  * after the input's last event time that have led to it, each by registering the next.
  *
- * <p>The depths of a limited number of timers are stored, the deepest and then the earliest. If
- * there are more, and one chain has reached the limit, the others that have got as far in event
- * time end with it.
+ * <p>The depths of a limited number of timers are stored, those that fire first. If there are more,
+ * and one chain has reached the limit, the others that have got as far in event time end with it.
  *
  * <p>Thread ownership: the keyed task. A call changes only its own {@link Link}.
  */
@@ -57,15 +54,8 @@ final class TimerChainLimit {
     }
   }
 
-  private final Map<Timer, Integer> depthsByTimer = new HashMap<>();
-
-  /** The keys of that map. The first is the least likely to continue an endless chain. */
-  private final NavigableSet<Timer> evictionOrder =
-      new TreeSet<>(
-          Comparator.<Timer>comparingInt(timer -> depthsByTimer.getOrDefault(timer, 0))
-              .thenComparing(Comparator.comparingLong(Timer::timestamp).reversed())
-              .thenComparing(Timer::key));
-
+  private final NavigableMap<Timer, Integer> depthsByTimer =
+      new TreeMap<>(Comparator.comparingLong(Timer::timestamp).thenComparing(Timer::key));
   private boolean hasOmittedDepths;
   private long firstEndTimestamp = Long.MAX_VALUE;
 
@@ -78,29 +68,21 @@ final class TimerChainLimit {
 
   /** Follows a successful call. */
   void finishCall(Link link) {
-    removeDepth(link.timer);
-    link.deletedTimers.forEach(this::removeDepth);
+    depthsByTimer.remove(link.timer);
+    link.deletedTimers.forEach(depthsByTimer::remove);
     if (link.isLast()) {
       firstEndTimestamp = Math.min(firstEndTimestamp, link.timer.timestamp());
     }
     for (Timer successor : link.successors) {
-      evictionOrder.remove(successor);
       depthsByTimer.merge(successor, link.depth + 1, Math::max);
-      evictionOrder.add(successor);
       if (depthsByTimer.size() > MAX_STORED_DEPTH_COUNT) {
-        removeDepth(evictionOrder.getFirst());
+        depthsByTimer.pollLastEntry();
         hasOmittedDepths = true;
       }
     }
   }
 
-  private void removeDepth(Timer timer) {
-    evictionOrder.remove(timer);
-    depthsByTimer.remove(timer);
-  }
-
   void clear() {
-    evictionOrder.clear();
     depthsByTimer.clear();
     hasOmittedDepths = false;
     firstEndTimestamp = Long.MAX_VALUE;

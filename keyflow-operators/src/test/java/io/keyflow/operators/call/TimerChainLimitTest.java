@@ -27,4 +27,25 @@ class TimerChainLimitTest {
 
     assertThat(endedCount).isEqualTo(KEY_COUNT);
   }
+
+  @Test
+  void endsAPeriodicTimerThatStartsAfterFiniteChainsHaveLeftDistantOnes() {
+    var limit = new TimerChainLimit();
+    for (int key = 0; key < 70_000; key++) {
+      callTimer(limit, "key-" + key, 0, 1);
+      callTimer(limit, "key-" + key, 1, 1_000_000);
+    }
+
+    for (int round = 0; round < TimerChainLimit.MAX_CHAIN_LENGTH; round++) {
+      callTimer(limit, "periodic", 2 + round, 3 + round);
+    }
+
+    assertThat(limit.beginCall("periodic", 2 + TimerChainLimit.MAX_CHAIN_LENGTH).isLast()).isTrue();
+  }
+
+  private static void callTimer(TimerChainLimit limit, String key, long timestamp, long successor) {
+    TimerChainLimit.Link link = limit.beginCall(key, timestamp);
+    link.addSuccessor(successor);
+    limit.finishCall(link);
+  }
 }
