@@ -10,6 +10,7 @@ Design decisions with their measurements and failed options. [docs/](../docs/arc
 | | [final-measurements](final-measurements.md) | Version 0.1.0, and the recovery of the peers |
 | | [cost-of-0.2.1](cost-of-0.2.1.md) | The throughput and latency of 0.2.1 against 0.2.0 |
 | | [cost-of-0.3.1](cost-of-0.3.1.md) | The recovery and CPU of 0.3.1 against 0.3.0, and the tests that changed |
+| | [leads-0.3.1](leads-0.3.1.md) | Suspected bugs that nobody has examined |
 | | [fleet](fleet.md) | From 10 to 1,000 workers on separate machines |
 | | [fleet-0.2.0](fleet-0.2.0.md) | Every fleet run of 0.2.0, and what each broke |
 | | [fleet-0.3.0](fleet-0.3.0.md) | Ten losses and two deployments on 200 noisy workers, and today's bottlenecks |
