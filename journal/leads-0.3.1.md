@@ -9,6 +9,10 @@ Independent testers (models) noted these while reading the code of 0.3.1. None w
 - After a lost log, restoring that cluster's own savepoint publishes nothing, so the unpublished output of a removed sink is never produced again.
 - If an entry of the checkpoint log survives a deployment's attempt and then fails, `BarrierLifecycle.failBarrier` sets the kept parts that a change of the job should discard.
 - `FileCursor.refreshLag` sees new lines during a pause but leaves `isAtEnd` set, so a deletion of that file is accepted.
+- A table that is not published yet ignores compaction gaps (`TableLoader.pollRecords`), so a load that outlasts `delete.retention.ms` keeps deleted rows.
+- A table's key with a GUID that the registry lacks for 10 s is dropped as invalid, so its old row stays on that worker.
+- An Avro `float` or `double` that is read as a `long` goes through its shortest decimal, which changes large integers. `TimeType` may refuse an `OffsetDateTime` on a whole minute.
+- `SourceRecordHandler.resolveTimestamp` gives `readRecords` the wall clock for a record without a timestamp.
 - The name of the marker of `AwaitedInput` lacks the bootstrap servers (`latest-after-wrong-broker`).
 
 ## Upgrades
